@@ -194,7 +194,7 @@ func checkRetirementIsComplete(manifest *proof.Manifest, report *retirement.Repo
 		return fmt.Errorf("receipts are still stranded at %s, whose claims this profile lacks; repeat 'ledger retire' for each, with its claims",
 			display.DescribeLedgers(manifest, report.Deferred))
 	case len(report.HeldOrders) > 0 && policy != retirement.UndecidedHold:
-		return fmt.Errorf("the inputs of %d orders are still stranded, because a ledger may have pruned the record of their settlement; "+
+		return fmt.Errorf("the inputs of %d orders are still stranded, because a ledger may have pruned the record of their settlement, or can no longer prove it; "+
 			"repeat the command with their proofs or order files as --claim, or with --undecided return, which can undo or half-apply them", len(report.HeldOrders))
 	}
 	return nil
@@ -265,7 +265,7 @@ func (env *environment) printRetirement(manifest *proof.Manifest, report *retire
 		env.printProgress("Order %v has no known decision. Its inputs are held for a claim.", orderID)
 	}
 	if report.HoldsAll {
-		env.printProgress("All other stranded receipts are held too, because an issuer lacks an input of a held order, which can come from any of them.")
+		env.printProgress("All other stranded receipts are held too, because an issuer lacks a statement of a held order, which can concern any of them.")
 	}
 	return env.printResult(result, func(output io.Writer) {
 		format := "Retired %s. This run reclaimed %d receipts.\n"

@@ -41,7 +41,7 @@ func (e *UnappliedClaimsError) Error() string {
 	return fmt.Sprintf("%d claims neither apply nor have been applied: %s", len(e.Names), strings.Join(e.Names, ", "))
 }
 
-// claimedTrade is a ProvenTrade whose destination is retired.
+// claimedTrade is a ProvenTrade with its statements.
 type claimedTrade struct {
 	*ProvenTrade
 	// exports has one statement for each retired source.
@@ -53,10 +53,13 @@ type claimedTrade struct {
 
 // claims indexes the claims of a run.
 type claims struct {
+	// trades holds the proven trades whose destination is retired.
 	trades         []*claimedTrade
 	tradesByOrder  map[receipt.OrderID]*claimedTrade
 	tradesByOutput map[receipt.Digest]*claimedTrade
 	heldDigests    map[receipt.Digest]bool
+	// outgoingTrades holds the proven trades whose destination remains.
+	outgoingTrades []*claimedTrade
 	// orders holds the Settle that each SuppliedOrder would have.
 	orders []*statement
 }
@@ -82,6 +85,7 @@ func (r *run) indexClaims() {
 			r.supplyStates(slices.Concat(step.States, step.Outputs)...)
 		}
 		if !r.retired.Contains(trade.settle.Author) {
+			r.outgoingTrades = append(r.outgoingTrades, trade)
 			continue
 		}
 		r.trades, r.tradesByOrder[trade.settle.OrderID] = append(r.trades, trade), trade
@@ -142,6 +146,17 @@ func (p *planner) applyProvenTrades() {
 		if !isPartial {
 			for issuer := range p.applyStatement(trade.settle).All() {
 				p.markTradeApplied(trade, issuer)
+			}
+		}
+	}
+}
+
+// applyPrunedExports applies the retired sources' Exports of the proven trades that their destination has pruned. Its Settle is parked at the issuers.
+func (p *planner) applyPrunedExports() {
+	for _, trade := range p.outgoingTrades {
+		if p.scans[trade.settle.Author].mayHavePrunedDecision(trade.settle.OrderID) {
+			for _, export := range trade.exports {
+				p.applyStatement(export)
 			}
 		}
 	}

@@ -95,13 +95,39 @@ func (n ClientNetwork) QueryReplicas(ctx context.Context, ledger label.LedgerID,
 func (n ClientNetwork) VerifyRecord(ctx context.Context, ledger label.LedgerID, record *reclaim.Record) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	err := n.Client.Query(ctx, ledger, reclaim.QueryProof, record.EncodeProofQuery(), func(answer []byte) error {
-		return record.VerifyProof(n.Client.Keyring(), answer)
-	})
-	if errors.Is(err, proof.ErrInvalidProof) {
-		return false, nil
+	body := record.EncodeProofQuery()
+	return verifyAtReplicas(
+		func(answer []byte) error { return record.VerifyProof(n.Client.Keyring(), answer) },
+		func(accept func([]byte) error) error {
+			return n.Client.Query(ctx, ledger, reclaim.QueryProof, body, accept)
+		},
+		func() [][]byte { return n.QueryReplicas(ctx, ledger, reclaim.QueryProof, body) })
+}
+
+// verifyAtReplicas reports false without an error only if f+1 replicas have sent invalid proofs.
+// queryInTurn ends after three failures, so queryAll then looks for a proof at the fourth replica.
+func verifyAtReplicas(verifyProof func([]byte) error, queryInTurn func(accept func([]byte) error) error, queryAll func() [][]byte) (bool, error) {
+	var invalidCount int
+	var revokedErr error
+	accept := func(answer []byte) error {
+		err := verifyProof(answer)
+		if err != nil {
+			invalidCount++
+		}
+		if errors.Is(err, reclaim.ErrRevokedRelay) {
+			revokedErr = reclaim.ErrRevokedRelay
+		}
+		return err
 	}
-	return err == nil, err
+	err := queryInTurn(accept)
+	firstCount := invalidCount // A liar answers both queries.
+	if err == nil || slices.ContainsFunc(queryAll(), func(answer []byte) bool { return accept(answer) == nil }) {
+		return true, nil
+	}
+	if max(firstCount, invalidCount-firstCount) <= proof.MaxFaultyReplicas {
+		return false, fmt.Errorf("%w: too few replicas have sent a proof (last error: %s)", client.ErrUnavailable, err.Error())
+	}
+	return false, revokedErr
 }
 
 // SubmitRequest implements Network.

@@ -2,6 +2,8 @@ package retirement
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -25,10 +27,14 @@ type planner struct {
 	// archived holds the retired ledgers' statements, and the Settles that follow from them.
 	archived []*statement
 	relays   map[label.LedgerID][]reclaim.Statement
+	// unproven holds the statements for which no witness has verified.
+	unproven map[*statement]bool
+	// unverifiable holds those of unproven that may be true: a witness was pruned during the run, or its key is revoked.
+	unverifiable []*statement
 }
 
 func newPlanner(r *run) *planner {
-	p := &planner{run: r, relays: map[label.LedgerID][]reclaim.Statement{}, states: maps.Clone(r.suppliedStates)}
+	p := &planner{run: r, relays: map[label.LedgerID][]reclaim.Statement{}, states: maps.Clone(r.suppliedStates), unproven: map[*statement]bool{}}
 	for ledger := range r.remaining.All() {
 		scan := r.scans[ledger]
 		p.known = append(p.known, slices.Concat(scan.statements, scan.orderStatements, scan.sharedStatements)...)
@@ -154,7 +160,7 @@ func buildSettle(source *statement, states map[receipt.Digest]receipt.State) *st
 }
 
 // planRelays applies proven trades only while no archived statement applies, so a holder's proof never
-// overrides an archive. It infers refusals last, so that none overrides a settlement.
+// overrides an archive. It infers refusals after them, so that none overrides a settlement. An Export that only a remaining ledger attests comes last.
 func (p *planner) planRelays(ctx context.Context) error {
 	for previousCount := -1; previousCount < p.report.RelayedCount; {
 		previousCount = p.report.RelayedCount
@@ -164,7 +170,7 @@ func (p *planner) planRelays(ctx context.Context) error {
 				return err
 			}
 		}
-		for _, applyStatements := range []func(){p.applyProvenTrades, p.applyRefusals} {
+		for _, applyStatements := range []func(){p.applyProvenTrades, p.applyRefusals, p.applyPrunedExports} {
 			if previousCount == p.report.RelayedCount {
 				applyStatements()
 			}
@@ -173,21 +179,33 @@ func (p *planner) planRelays(ctx context.Context) error {
 	return nil
 }
 
+func (p *planner) canApply(found *statement) bool {
+	return slices.ContainsFunc(found.Steps, func(step transition.Step) bool { return !p.selectIssuers(found, &step).IsEmpty() })
+}
+
 func (p *planner) maybeApplyArchived(ctx context.Context, found *statement) error {
-	canApply := slices.ContainsFunc(found.Steps, func(step transition.Step) bool { return !p.selectIssuers(found, &step).IsEmpty() })
-	for ; canApply && len(found.witnesses) > 0; found.witnesses = found.witnesses[1:] {
-		first := &found.witnesses[0]
-		isProven, err := p.verifyWitness(ctx, first)
-		if isProven {
-			p.applyStatement(found)
-		}
-		if isProven || err != nil {
-			return err
-		}
-		p.ReportProgress("Ledger %d cannot prove a message of ledger %d in its block %d. It is ignored.", first.ledger, found.Author, first.record.Height)
+	if p.unproven[found] || !p.canApply(found) {
+		return nil
 	}
+	for _, next := range found.witnesses {
+		switch isProven, err := p.verifyWitness(ctx, &next); {
+		case isProven:
+			p.applyStatement(found)
+			return nil
+		case err == nil:
+			p.ReportProgress("Ledger %d cannot prove a message of ledger %d in its block %d. It is ignored.", next.ledger, found.Author, next.record.Height)
+		case errors.Is(err, errPrunedRecord) || errors.Is(err, reclaim.ErrRevokedRelay):
+			p.ReportProgress("Ledger %d can no longer prove a message of ledger %d about order %v: %v.", next.ledger, found.Author, found.OrderID, err)
+			p.unverifiable = append(p.unverifiable, found)
+		default:
+			return fmt.Errorf("%s: verify a message in block %d: %w", p.Keyring.Manifest().DescribeLedger(next.ledger), next.record.Height, err)
+		}
+	}
+	p.unproven[found] = true
 	return nil
 }
+
+var errPrunedRecord = errors.New("its block was pruned during the search")
 
 func (p *planner) verifyWitness(ctx context.Context, unverified *witness) (bool, error) {
 	if unverified.isInferred {
@@ -196,7 +214,7 @@ func (p *planner) verifyWitness(ctx context.Context, unverified *witness) (bool,
 	isProven, err := p.Network.VerifyRecord(ctx, unverified.ledger, &unverified.record)
 	if scan := p.scans[unverified.ledger]; err != nil && scan.detectPruning(ctx, unverified.record.Height) {
 		scan.firstTime = receipt.Never
-		return false, nil
+		return false, errPrunedRecord
 	}
 	return isProven, err
 }

@@ -39,7 +39,7 @@ type Report struct {
 	// ReturnedOrders and HeldOrders are the sales without a known decision, sorted. See UndecidedPolicy.
 	ReturnedOrders []receipt.OrderID `json:"returned_orders,omitempty"`
 	HeldOrders     []receipt.OrderID `json:"held_orders,omitempty"`
-	// HoldsAll means that every stranded receipt is held, because an issuer lacks an input of one of HeldOrders.
+	// HoldsAll means that every stranded receipt is held, because an issuer lacks an input or an unverifiable statement of one of HeldOrders.
 	HoldsAll bool `json:"holds_all,omitempty"`
 	// AwaitingClaims holds the retired ledgers of the held receipts.
 	AwaitingClaims label.Set `json:"-"`

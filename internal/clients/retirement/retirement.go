@@ -35,7 +35,7 @@ type Network interface {
 	QueryMatching(ctx context.Context, ledger label.LedgerID, kind string, body []byte) ([]byte, error)
 	// GetArchivedHeights returns the blocks that can be queried, including all that are committed.
 	GetArchivedHeights(ctx context.Context, ledger label.LedgerID) (reclaim.Heights, error)
-	// VerifyRecord reports whether ledger proves the message of a record of its archive.
+	// VerifyRecord reports whether ledger proves the message of a record of its archive. It fails unless an honest replica shows which.
 	VerifyRecord(ctx context.Context, ledger label.LedgerID, record *reclaim.Record) (bool, error)
 	// SubmitRequest signs a request as the authority, and returns its outcome once ledger has committed it.
 	SubmitRequest(ctx context.Context, ledger label.LedgerID, kind message.RequestKind, payload []byte) (message.Event, error)

@@ -154,6 +154,12 @@ func (p *planner) decideUndecidedOrders() {
 		}
 		p.report.HoldsAll = p.report.HoldsAll || p.mayNeedOtherDigests(order)
 	}
+	for _, found := range p.unverifiable {
+		// Any later sale can depend on such a statement.
+		if p.Undecided != UndecidedReturn && p.canApply(found) {
+			p.report.HeldOrders, p.report.HoldsAll = append(p.report.HeldOrders, found.OrderID), true
+		}
+	}
 	if p.report.HoldsAll {
 		p.report.HeldOrders = append(p.report.HeldOrders, otherOrders...)
 		p.holdAllDigests()

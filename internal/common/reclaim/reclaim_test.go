@@ -19,7 +19,10 @@ import (
 )
 
 func TestRecordNeedsAProofOfItsOwnMessage(t *testing.T) {
-	keyring, chain := prooftest.NewKeyring(3), &prooftest.Chain{Ledger: 1}
+	manifest, revoked := prooftest.NewManifest(3), signature.NewSigner(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{8}, ed25519.SeedSize)))
+	manifest.KeyChanges = []proof.KeyChange{proof.NewKeyChange(manifest.Network, proof.AuthorityHolder, revoked, manifest.AuthorityKey)}
+	manifest.RevokedAuthorityKeys = []proof.RevokedAuthorityKey{{Key: revoked.PublicKey()}}
+	keyring, chain := proof.NewKeyring(manifest, prooftest.NewKeyring(3).Verifier()), &prooftest.Chain{Ledger: 1}
 	record := reclaim.Record{Author: 1, Message: []byte("settle")}
 	certified := new(chain.ProveMessage(0, record.Message)).AppendTo(nil)
 	encodeRelay := func(signer signing.Signer) []byte {
@@ -33,6 +36,7 @@ func TestRecordNeedsAProofOfItsOwnMessage(t *testing.T) {
 	}{
 		"certified":            {reclaim.Proof{StatementProof: certified}, nil},
 		"relayed":              {reclaim.Proof{Request: encodeRelay(prooftest.Authority)}, nil},
+		"revoked key":          {reclaim.Proof{Request: encodeRelay(revoked)}, reclaim.ErrRevokedRelay},
 		"empty":                {reclaim.Proof{}, proof.ErrInvalidProof},
 		"other message":        {reclaim.Proof{StatementProof: new(chain.ProveMessage(0, []byte("return"))).AppendTo(nil)}, proof.ErrInvalidProof},
 		"other author":         {reclaim.Proof{StatementProof: new((&prooftest.Chain{Ledger: 2}).ProveMessage(0, record.Message)).AppendTo(nil)}, proof.ErrInvalidProof},

@@ -16,6 +16,9 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
+// ErrRevokedRelay reports a relay that a revoked key of the authority signed. It can be an earlier run's or a forgery.
+var ErrRevokedRelay = errors.New("a revoked key of the authority has signed the relay")
+
 // Statement is an encoded statement that the authority relays in the name of a retired ledger.
 type Statement struct {
 	Author  label.LedgerID
@@ -112,10 +115,16 @@ func (r *Record) VerifyProof(keyring *proof.Keyring, answer []byte) error {
 func (p *Proof) listProvenStatements(keyring *proof.Keyring) ([]Statement, error) {
 	if hasKind(p.Request, message.RequestAuthorityRelay) {
 		request, err := message.ParseRequest(p.Request)
-		if err != nil || !keyring.IsSignedByAuthority(proof.Hash(request.ComputeID(keyring.Network())), request.OperatorSignature, nil) {
-			return nil, errors.New("the authority has not signed the relay")
+		if err != nil {
+			return nil, err
 		}
-		return ParseStatements(request.Payload)
+		switch requestID := proof.Hash(request.ComputeID(keyring.Network())); {
+		case keyring.IsSignedByAuthority(requestID, request.OperatorSignature, nil):
+			return ParseStatements(request.Payload)
+		case keyring.IsSignedByAuthority(requestID, request.OperatorSignature, func(proof.RevokedAuthorityKey) bool { return true }):
+			return nil, ErrRevokedRelay
+		}
+		return nil, errors.New("the authority has not signed the relay")
 	}
 	proven, err := proof.ParseStatementProof(p.StatementProof)
 	if err != nil {

@@ -44,8 +44,10 @@ type authorityNetwork struct {
 	// beforeCall can run other steps, and can interrupt the command.
 	beforeCall func(kind message.RequestKind) error
 	// prunedHeights hides the first blocks of archives, and forgers cannot prove their records.
-	prunedHeights       map[label.LedgerID]uint64
-	forgers             label.Set
+	prunedHeights map[label.LedgerID]uint64
+	forgers       label.Set
+	// beforeVerification can fail a call of VerifyRecord.
+	beforeVerification  func(label.LedgerID, *reclaim.Record) error
 	heldStates          []retirement.HeldState
 	suppliedOrders      []retirement.SuppliedOrder
 	deferred            label.Set
@@ -151,6 +153,11 @@ func (a *authorityNetwork) GetArchivedHeights(_ context.Context, id label.Ledger
 }
 
 func (a *authorityNetwork) VerifyRecord(_ context.Context, id label.LedgerID, record *reclaim.Record) (bool, error) {
+	if a.beforeVerification != nil {
+		if err := a.beforeVerification(id, record); err != nil {
+			return false, err
+		}
+	}
 	if record.Height <= a.prunedHeights[id] {
 		return false, client.ErrPruned
 	}
