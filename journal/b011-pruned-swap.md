@@ -10,8 +10,13 @@ have pruned the decision, the order's inputs are held until a claim or `--undeci
 
 **Cost.** In a network that prunes, a refused order or an interrupted run can also lead to that hold: 5 of 25 simulator seeds with a destroyed ledger did.
 
-**What remains.** Since [B84](b084-sale-without-claim.md) such a swap is `PENDING`, so its client has no proof. The order file replaces it while an output is registered.
-If that output is spent too and every archive has pruned it, no remaining ledger can tell the settlement from a refusal. The order stays held, and `--undecided return` half-applies it.
+**Without a proof.** Since [B84](b084-sale-without-claim.md) such a swap is `PENDING`, so its client has none. `--undecided return` half-applied it in two cases that the remaining ledgers can decide:
+
+- An output was registered, but no order file named it. A state's `Origin` names its order, so that file is no longer needed (`TestReturnCompletesAHeldSwapWithARegisteredOutput`).
+- The source of each input that was still in transit had closed its export without a `Restore`. For a wholly known `confirmed` order without a retired source, `--undecided return` now settles those inputs
+  (`TestReturnCompletesAHeldSwapThatItsSourceHasClosed`). The cost is that a dishonest source can then get its own inputs of a refused swap settled. Without that flag the order is still held.
+
+**What remains.** If the output is spent, every archive has pruned it, and the other input's source has no decision, no remaining ledger can tell the settlement from a refusal. The order stays held, and `--undecided return` half-applies it.
 Only a permanent record of every order at its issuers would prevent that, which `retention_size` excludes. `TestReturnOfAHeldSwapDoesNotHalfApplyIt` is expected to fail.
 
 **Tests.** `TestRetirementCompletesASwapThatAnIssuerHasPruned`, `TestRetirementSettlesAnOrderWhoseOutputIsProven`. `TestHonestRetirementSeeds` retires with pruning and after refusals, and checks each owner's metal.

@@ -76,7 +76,7 @@ func (p *planner) completeSettles() (settles []*statement) {
 		author  label.LedgerID
 	}
 	witnesses, undecided := map[settlement][]witness{}, p.collectUndecidedOrders()
-	stateWitnesses := p.collectStateWitnesses()
+	stateWitnesses, registeredOutputs := p.collectStateWitnesses(), p.collectRegisteredOutputs()
 	for _, found := range p.known {
 		order := undecided[found.OrderID]
 		// An open order may get its transit digests only from a relay of this plan.
@@ -84,7 +84,8 @@ func (p *planner) completeSettles() (settles []*statement) {
 			continue
 		}
 		key, settle := settlement{found.OrderID, found.Order.Header.Destination}, buildSettle(found, p.states)
-		if order != nil && (p.hasProvenOutput(settle) || p.isSettledAtSource(found.OrderID, order)) {
+		hasOutput := registeredOutputs[outputKey{found.OrderID.Origin(), key.author}]
+		if order != nil && (hasOutput || p.hasProvenOutput(settle) || p.isSettledAtSource(found.OrderID, order)) {
 			witnesses[key] = []witness{{isInferred: true}}
 		} else if settle != nil {
 			witnesses[key] = append(witnesses[key], settle.selectOutputWitnesses(stateWitnesses)...)
@@ -126,6 +127,23 @@ func (p *planner) collectStateWitnesses() map[receipt.Digest][]witness {
 		}
 	}
 	return witnesses
+}
+
+// outputKey is common to all outputs of one order.
+type outputKey struct {
+	origin     receipt.Origin
+	controller label.LedgerID
+}
+
+// collectRegisteredOutputs returns the keys of the states in pruned issuers' registries. Unlike hasProvenOutput, they need no item of the order.
+func (p *planner) collectRegisteredOutputs() map[outputKey]bool {
+	keys := map[outputKey]bool{}
+	for issuer := range p.listPrunedLedgers().All() {
+		for _, preimage := range p.scans[issuer].registry {
+			keys[outputKey{preimage.State.Origin, preimage.State.Controller}] = true
+		}
+	}
+	return keys
 }
 
 // hasProvenOutput reports whether a holder has proven an output of settle, which may be nil, or an

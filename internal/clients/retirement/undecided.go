@@ -117,10 +117,18 @@ func (r *run) selectUnexplainedSources(orderID receipt.OrderID, order *undecided
 
 // isSettledAtSource reports whether a source has closed its export without a Restore, which only a settlement does.
 // A source has no proof of that. So it counts only for an order that would apply wholly, as a claim does.
-func (r *run) isSettledAtSource(orderID receipt.OrderID, order *undecidedOrder) bool {
+func (p *planner) isSettledAtSource(orderID receipt.OrderID, order *undecidedOrder) bool {
 	destination := order.preimages[0].Order.Header.Destination
-	listsOpenExports := func(source label.LedgerID) bool { return r.listsOpenExports(source, destination) }
-	return slices.ContainsFunc(r.selectUnexplainedSources(orderID, order).Intersect(order.exporters).Members(), listsOpenExports) && order.isWhollyInTransit(r.remaining)
+	listsOpenExports := func(source label.LedgerID) bool { return p.listsOpenExports(source, destination) }
+	sources := p.selectUnexplainedSources(orderID, order).Intersect(order.exporters)
+	if order.isWhollyInTransit(p.remaining) {
+		return slices.ContainsFunc(sources.Members(), listsOpenExports)
+	}
+	// Every issuer had the transit digests of such an order, so the missing ones are settled, and a return would
+	// half-apply it. Each source vouches only for its own inputs.
+	return p.Undecided == UndecidedReturn && !p.mayNeedOtherDigests(order) && !slices.ContainsFunc(order.preimages, func(preimage *reclaim.Preimage) bool {
+		return !sources.Contains(preimage.State.Controller) || !listsOpenExports(preimage.State.Controller)
+	})
 }
 
 // shouldHold applies r.Undecided to one order.

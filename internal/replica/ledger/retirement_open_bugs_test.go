@@ -106,7 +106,13 @@ func TestRetirementKeepsASaleThatOnlyItsDestinationHasCertified(t *testing.T) {
 
 func TestReturnOfAHeldSwapDoesNotHalfApplyIt(t *testing.T) {
 	knownbug.ExpectFailure(t, "the metal of issuer 1 has owner 02", func(t *testing.T) {
-		c := newSwapWithoutRecord(t)
+		// The other issuer is the source of its own input, so no closed export shows the settlement.
+		c := newRetirementCase(t)
+		c.blockRoutesFromF(ledgerB)
+		swap := c.swapAtF()
+		c.transferReceipt(new(c.nodes[ledgerF].ReadReceipt(c.ofAlice.ID).State), ledgerF, bob)
+		c.pruneArchives(ledgerA)
+		c.suppliedOrders = []retirement.SuppliedOrder{{Request: swap.Request, InputStates: swap.InputStates}}
 		c.undecided = retirement.UndecidedReturn
 		c.retireF()
 		c.requireOwner(ledgerA, bob)

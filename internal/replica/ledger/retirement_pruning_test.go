@@ -78,6 +78,8 @@ func TestRetirementCompletesASwapThatAnIssuerHasPruned(t *testing.T) {
 	})
 	t.Run("with a claim in the second run", func(t *testing.T) {
 		c, swap := newSwapKnownToIssuerA(t)
+		c.transferReceipt(new(c.nodes[ledgerF].ReadReceipt(c.ofAlice.ID).State), ledgerF, bob) // An unspent output needs no claim.
+		c.pruneArchives(ledgerA)
 		report, err := c.retireLedgers(label.NewSet(ledgerF))
 		if err != nil || report.ReclaimedCount != 0 || len(report.HeldOrders) != 1 {
 			t.Fatalf("report is %+v and error is %v, expected one held order and no reclaimed receipt", report, err)
