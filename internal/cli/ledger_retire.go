@@ -94,8 +94,16 @@ func (env *environment) retireLedger(ctx context.Context, ledgerName string, opt
 	if err != nil {
 		return newUsageError("%w", err)
 	}
+	clientConfig.IgnoreRetirements = true
+	unrestrictedClient, err := client.New(clientConfig)
+	if err != nil {
+		return err
+	}
+	defer unrestrictedClient.Close()
+	allLedgers := retirement.ClientNetwork{Client: unrestrictedClient, Authority: authority}
 	var progressMutex sync.Mutex
 	config := retirement.Config{
+		Survivors: allLedgers, IsForced: options.isForced,
 		Network: retirement.ClientNetwork{Client: sdk, Authority: authority}, Keyring: sdk.Keyring(),
 		MaxConcurrency: maxRetireConcurrency, Undecided: retirement.UndecidedPolicy(options.undecided),
 		CheckpointDirectory: filepath.Join(env.directory, "retirements", "search"),
@@ -126,10 +134,10 @@ func (env *environment) retireLedger(ctx context.Context, ledgerName string, opt
 	signed := proof.NewRetirement(authority, sdk.Network(), ledger, options.reason)
 	err = claims.SaveCopies()
 	if err == nil {
-		err = prepareSeal(ctx, config, clientConfig, authority, signed, retirement.DrainConfig{
-			IsForced: options.isForced, SaveExports: claims.SaveExports,
+		err = retirement.PrepareSeal(ctx, config, retirement.DrainConfig{
+			Network: allLedgers, IsForced: options.isForced, SaveExports: claims.SaveExports,
 			SaveRetirement: func() error { return env.getProfile().SaveRetirement(ledger, signed.AppendTo(nil)) },
-		})
+		}, signed)
 	}
 	if err == nil {
 		err = claims.LoadExports()
@@ -159,19 +167,6 @@ func (env *environment) addSavedRetirements(keyring *proof.Keyring) error {
 	return err
 }
 
-func prepareSeal(ctx context.Context, config retirement.Config, clientConfig client.Config, authority client.Signer, signed *proof.Retirement,
-	drainConfig retirement.DrainConfig,
-) error {
-	clientConfig.IgnoreRetirements = true
-	sdk, err := client.New(clientConfig)
-	if err != nil {
-		return err
-	}
-	defer sdk.Close()
-	drainConfig.Network = retirement.ClientNetwork{Client: sdk, Authority: authority}
-	return retirement.PrepareSeal(ctx, config, drainConfig, signed)
-}
-
 func addRetirementAdvice(err error) error {
 	_, hasUnappliedClaims := errors.AsType[*retirement.UnappliedClaimsError](err)
 	switch {
@@ -180,6 +175,8 @@ func addRetirementAdvice(err error) error {
 	case errors.Is(err, retirement.ErrExportCopyMissing):
 		return fmt.Errorf("%w; this run reclaimed nothing; copy retirements/ from the profile of the first run, "+
 			"or add the holders' order files as --claim and --ignore-lost-exports, and then check with 'tessera reconcile'", err)
+	case errors.Is(err, retirement.ErrIncompleteSurvivor):
+		return fmt.Errorf("%w; this run reclaimed nothing; repeat the command, or collect the holders' claims again and add --force", err)
 	case errors.Is(err, retirement.ErrUnsafeSeal):
 		return fmt.Errorf("%w, or collect the holders' claims again and add --force", err)
 	case errors.Is(err, client.ErrUnavailable):

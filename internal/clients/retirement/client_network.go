@@ -26,7 +26,7 @@ const (
 	lastReplicaTimeout = time.Second
 )
 
-// ClientNetwork is the Network of a client with an auditor's certificate. As a DrainNetwork it needs client.Config.IgnoreRetirements.
+// ClientNetwork is the Network of a client with an auditor's certificate. As a DrainNetwork or ReplicaNetwork it needs client.Config.IgnoreRetirements.
 type ClientNetwork struct {
 	Client *client.Client
 	// Authority may be nil for EstimateReclaims.
@@ -65,6 +65,15 @@ func QueryArchivedHeights(ctx context.Context, network DrainNetwork, ledger labe
 	return reclaim.Heights{After: max(firstHeights[len(firstHeights)-2], 1) - 1, Through: lastHeight}, true
 }
 
+// QueryReplica implements ReplicaNetwork.
+func (n ClientNetwork) QueryReplica(ctx context.Context, replica proof.ReplicaID, kind string, body []byte) ([]byte, error) {
+	answer, err := n.Client.QueryReplica(ctx, replica, kind, body)
+	for errors.Is(err, client.ErrOverloaded) && n.WaitForPoll(ctx) == nil {
+		answer, err = n.Client.QueryReplica(ctx, replica, kind, body)
+	}
+	return answer, err
+}
+
 // QueryReplicas implements DrainNetwork.
 func (n ClientNetwork) QueryReplicas(ctx context.Context, ledger label.LedgerID, kind string, body []byte) (answers [][]byte) {
 	ctx, cancel := context.WithTimeout(ctx, optionalCallTimeout)
@@ -72,11 +81,7 @@ func (n ClientNetwork) QueryReplicas(ctx context.Context, ledger label.LedgerID,
 	responses := make(chan []byte, proof.ReplicaCount)
 	for index := range uint8(proof.ReplicaCount) {
 		go func() {
-			replica := proof.ReplicaID{Ledger: ledger, Index: index}
-			answer, err := n.Client.QueryReplica(ctx, replica, kind, body)
-			for errors.Is(err, client.ErrOverloaded) && n.WaitForPoll(ctx) == nil {
-				answer, err = n.Client.QueryReplica(ctx, replica, kind, body)
-			}
+			answer, _ := n.QueryReplica(ctx, proof.ReplicaID{Ledger: ledger, Index: index}, kind, body)
 			responses <- answer
 		}()
 	}

@@ -35,6 +35,7 @@ type planner struct {
 
 func newPlanner(r *run) *planner {
 	p := &planner{run: r, relays: map[label.LedgerID][]reclaim.Statement{}, states: maps.Clone(r.suppliedStates), unproven: map[*statement]bool{}}
+	p.known = slices.Clone(r.survivingExports)
 	for ledger := range r.remaining.All() {
 		scan := r.scans[ledger]
 		p.known = append(p.known, slices.Concat(scan.statements, scan.orderStatements, scan.sharedStatements)...)
@@ -226,7 +227,7 @@ func (p *planner) maybeApplyArchived(ctx context.Context, found *statement) erro
 var errPrunedRecord = errors.New("its block was pruned during the search")
 
 func (p *planner) verifyWitness(ctx context.Context, unverified *witness) (bool, error) {
-	if unverified.isInferred {
+	if unverified.isInferred || unverified.isVerified {
 		return true, nil
 	}
 	isProven, err := p.Network.VerifyRecord(ctx, unverified.ledger, &unverified.record)

@@ -46,6 +46,9 @@ type Network interface {
 // Config describes one run.
 type Config struct {
 	Network Network
+	// Survivors, unless nil, reaches the retired ledgers' replicas. IsForced accepts an incomplete search of their archives.
+	Survivors ReplicaNetwork
+	IsForced  bool
 	// Keyring has the earlier retirements, which the run submits to the ledgers that lack them.
 	Keyring      *proof.Keyring
 	ProvenTrades []ProvenTrade
@@ -81,6 +84,8 @@ type run struct {
 
 	claims
 	sealedExports []reclaim.SealedExport
+	// survivingExports holds the verified Exports from the retired ledgers' archives.
+	survivingExports []*statement
 	// openSources holds, for each order, the sources that have answered with a sealed export of it.
 	openSources map[receipt.OrderID]label.Set
 	// suppliedStates holds the states of the claims and of sealedExports, by digest.
@@ -111,6 +116,9 @@ func RetireLedger(ctx context.Context, config Config, retirement *proof.Retireme
 	if err == nil {
 		err = r.collectSuppliedStates(ctx)
 	}
+	if err == nil {
+		err = r.collectSurvivingExports(ctx)
+	}
 	for changed := r.remaining; err == nil && !changed.IsEmpty(); {
 		changed, err = r.runRound(ctx, changed)
 	}
@@ -130,6 +138,9 @@ func EstimateReclaims(ctx context.Context, config Config, ledger label.LedgerID)
 	err := r.callLedgers(ctx, r.remaining, r.fetchProgress)
 	if err == nil {
 		err = r.collectSuppliedStates(ctx)
+	}
+	if err == nil {
+		err = r.collectSurvivingExports(ctx)
 	}
 	if err == nil {
 		_, err = r.planRelays(ctx, r.remaining)

@@ -206,9 +206,9 @@ func (s *archiveScan) hasOutputOf(settle *statement) bool {
 }
 
 // mayBeUndelivered reports whether the channel from a retired author to one of the issuers ended before found was sent.
-func (s *archiveScan) mayBeUndelivered(found *statement) bool {
-	return s.retired.Contains(found.Author) && slices.ContainsFunc(collectIssuers(found.States).Intersect(s.remaining).Members(), func(issuer label.LedgerID) bool {
-		return found.witnesses[0].record.SendTime >= s.progress[issuer].Clocks[found.Author]
+func (r *run) mayBeUndelivered(found *statement) bool {
+	return r.retired.Contains(found.Author) && slices.ContainsFunc(collectIssuers(found.States).Intersect(r.remaining).Members(), func(issuer label.LedgerID) bool {
+		return found.witnesses[0].record.SendTime >= r.progress[issuer].Clocks[found.Author]
 	})
 }
 

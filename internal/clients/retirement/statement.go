@@ -16,6 +16,8 @@ type witness struct {
 	record reclaim.Record
 	// isInferred replaces the record: an output or a source's state shows that the order was settled.
 	isInferred bool
+	// isVerified means that a retired ledger's replica has proven the record.
+	isVerified bool
 }
 
 // origin is what a statement is built from: an archive's record and, if that is the request of an own export, the input's state.

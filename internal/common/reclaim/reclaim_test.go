@@ -12,6 +12,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
+	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -19,7 +20,7 @@ import (
 )
 
 func TestRecordNeedsAProofOfItsOwnMessage(t *testing.T) {
-	manifest, revoked := prooftest.NewManifest(3), signature.NewSigner(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{8}, ed25519.SeedSize)))
+	manifest, revoked := prooftest.NewManifest(3), symbolic.NewSigner("revoked")
 	manifest.KeyChanges = []proof.KeyChange{proof.NewKeyChange(manifest.Network, proof.AuthorityHolder, revoked, manifest.AuthorityKey)}
 	manifest.RevokedAuthorityKeys = []proof.RevokedAuthorityKey{{Key: revoked.PublicKey()}}
 	keyring, chain := proof.NewKeyring(manifest, prooftest.NewKeyring(3).Verifier()), &prooftest.Chain{Ledger: 1}
