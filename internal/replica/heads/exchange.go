@@ -2,6 +2,7 @@ package heads
 
 import (
 	"errors"
+	"io/fs"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
@@ -80,7 +81,9 @@ func (e *Exchange) mergeHeads(heads []proof.CertifiedHeader) (isComplete bool) {
 		}
 	}
 	if e.set.loadError != nil {
-		e.loop.Logger().Warn("the file of other ledgers' certificates is damaged; replacing it", "error", e.set.loadError)
+		if !errors.Is(e.set.loadError, fs.ErrNotExist) {
+			e.loop.Logger().Warn("the file of other ledgers' certificates is damaged; replacing it", "error", e.set.loadError)
+		}
 		e.set.loadError, isChanged = nil, true
 	}
 	if isChanged {

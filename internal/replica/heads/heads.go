@@ -25,7 +25,7 @@ type Store interface {
 // Set has one certified header per ledger. It is safe for concurrent use.
 type Set struct {
 	store Store
-	// loadError is the damage that LoadSet found, until an Exchange starts to replace the file.
+	// loadError is the damage or absence that LoadSet found, until an Exchange starts to replace the file.
 	loadError error
 	// saveMutex keeps an earlier Save from replacing the file of a later one.
 	saveMutex    sync.Mutex
@@ -43,9 +43,8 @@ func LoadSet(store Store) *Set {
 	for _, certified := range parseHeads(encoded) {
 		s.recordHead(&certified)
 	}
-	s.savedVersion = s.version
+	s.savedVersion, s.loadError = s.version, err
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		s.loadError = err
 		s.version++ // The next Save replaces the file.
 	}
 	return s

@@ -2,6 +2,7 @@ package heads
 
 import (
 	"io"
+	"io/fs"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/testkit/looptest"
@@ -60,7 +61,11 @@ func TestExchangeSavesOnlyVerifiedHeads(t *testing.T) {
 }
 
 func TestExchangeReplacesADamagedFileWithoutALaterHead(t *testing.T) {
-	host, store := looptest.NewHost(), &memoryStore{readError: io.ErrUnexpectedEOF}
+	requireRewriteAfterReadError(t, io.ErrUnexpectedEOF)
+}
+
+func requireRewriteAfterReadError(t *testing.T, readError error) {
+	host, store := looptest.NewHost(), &memoryStore{readError: readError}
 	set, replayed := LoadSet(store), certifyHeight(0, 5)
 	set.RecordDeliveries([]*proof.Delivery{{ChannelProof: proof.ChannelProof{Certified: replayed}}})
 	exchange := NewExchange(host.Loop, set, prooftest.NewKeyring(2), nil)
@@ -70,4 +75,8 @@ func TestExchangeReplacesADamagedFileWithoutALaterHead(t *testing.T) {
 	if head := LoadSet(store).GetHead(sender); head != replayed || store.readError != nil {
 		t.Errorf("the saved head has height %d with error %v, expected %d", head.Header.Height, store.readError, replayed.Header.Height)
 	}
+}
+
+func TestExchangeReplacesAMissingFileWithoutALaterHead(t *testing.T) {
+	requireRewriteAfterReadError(t, fs.ErrNotExist)
 }

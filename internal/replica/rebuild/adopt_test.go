@@ -52,3 +52,18 @@ func TestAdoptionRefusesLogBelowKeptArchive(t *testing.T) {
 		t.Fatalf("error is %v, expected the height of the archive", err)
 	}
 }
+
+func TestAdoptionCountsOnlyTheReplicasOwnLock(t *testing.T) {
+	// The first two marks are a lost one, and that of a replica that gets a peer's copy.
+	for mark, isAccepted := range map[consensus.Mark]bool{{}: false, {CommittedHeight: 1}: false, {CommittedHeight: 1, LockRank: 1}: true} {
+		disk := newEmptyDisk()
+		store := commitFirstBlock(t, disk, consensus.State{})
+		store.AppendBlock(2, (&consensus.Block{Height: 2}).Encoded(), (&consensus.Lock{Height: 2, Prepares: testCertificate}).AppendTo(nil))
+		requireNoError(t, errors.Join(store.Sync(), store.Close(), openMark(t, disk).BindMark(mark.Encode())))
+		if _, err := AdoptDisk(disk, "ledger", AdoptionOptions{MinHeight: 2}); (err == nil) != isAccepted {
+			t.Errorf("mark %+v: error is %v, expected acceptance to be %v", mark, err, isAccepted)
+		}
+		_, err := AdoptDisk(disk, "ledger", AdoptionOptions{MinHeight: 1})
+		requireNoError(t, err)
+	}
+}

@@ -37,10 +37,8 @@ func Backup(source, target FS, reportBytes func(count int)) (summary Summary, er
 			return err
 		}
 		if previous.HasHeads && !next.HasHeads {
-			if _, err := readHeads(target); err != nil {
-				return fmt.Errorf("neither the replica nor the backup has an intact copy: %w", wrapAsCorrupt(err))
-			}
-			next.HasHeads = true
+			// The backup's own file lacks the certificates between its snapshot and the new one.
+			return fmt.Errorf("%w: the replica lacks %s; restart it, and repeat the update", ErrCorrupt, headsFileName)
 		}
 		summary = next.Summary
 		return c.commitBackup(previous, next)

@@ -225,3 +225,17 @@ func TestBackupOverlapsReplacementsOfHeads(t *testing.T) {
 	}}, memfs.New(2), ignoreProgress)
 	requireNoError(t, err)
 }
+
+func TestUpdateRefusesAReplicaThatHasLostItsHeads(t *testing.T) {
+	source := memfs.New(1)
+	store := createStore(t, source, smallSegments)
+	commitThrough(t, store, 5)
+	requireNoError(t, store.WriteHeads([]byte("certificates")))
+	original := takeBackup(t, source, memfs.New(2))
+	commitThrough(t, store, 10)
+	requireNoError(t, source.Remove("HEADS"))
+	backup := original.Clone()
+	_, err := storage.Backup(source, backup, ignoreProgress)
+	requireError(t, err, storage.ErrCorrupt)
+	requireSameFiles(t, backup, original)
+}
