@@ -122,3 +122,18 @@ func TestSearchFindsReclaimsBeyondTheHistoryLimit(t *testing.T) {
 		t.Errorf("status is %v and ReclaimedAs is %v, expected RECLAIMED and %v", found.Status, found.ReclaimedAs, reclaimed.ID)
 	}
 }
+
+func TestSearchNamesTheLedgersThatMayHavePrunedAReclaim(t *testing.T) {
+	network := startFakeNetwork(t)
+	network.client.adoptRetirements([][]byte{proof.NewRetirement(network.authority, network.client.Network(), destinationLedger, "test").AppendTo(nil)})
+	for isPruned, expected := range map[bool]label.Set{true: label.NewSet(sourceLedger), false: {}} {
+		network.setScript(fakeScript{query: func(_ proof.ReplicaID, query *api.Query) []byte {
+			return map[string][]byte{api.QueryHeight: encodeQuery(9), api.QueryHistory: encodeQuery(api.EventsResult{Pruned: isPruned})}[query.Kind]
+		}})
+		results := make([]Receipt, 1)
+		requireNoError(t, network.client.addReclaims(newContext(t, 5*time.Minute), results, label.NewSet(sourceLedger)))
+		if results[0].ReclaimsUnknownAt != expected {
+			t.Errorf("ReclaimsUnknownAt is %v, expected %v", results[0].ReclaimsUnknownAt, expected)
+		}
+	}
+}

@@ -100,22 +100,33 @@ func (c *Client) addReclaims(ctx context.Context, results []Receipt, answered la
 		return nil
 	}
 	ids := slices.Collect(maps.Keys(candidates))
-	responses := callLedgers(answered.Intersect(c.listTrustedLedgers()), func(issuer label.LedgerID) ([]Event, error) {
+	responses := callLedgers(answered.Intersect(c.listTrustedLedgers()), func(issuer label.LedgerID) (ledgerHistory, error) {
 		return c.readReclaims(ctx, issuer, ids)
 	})
 	var events []Event
+	var pruned label.Set
 	for range cap(responses) {
 		response := <-responses
 		if response.err != nil {
 			return response.err
 		}
-		events = append(events, response.value...)
+		events = append(events, response.value.events...)
+		if response.value.isPruned {
+			pruned.Add(response.ledger)
+		}
+	}
+	for _, found := range slices.Concat(slices.Collect(maps.Values(candidates))...) {
+		found.ReclaimsUnknownAt = pruned
+		if found.Status.IsLive() {
+			found.ReclaimsUnknownAt = pruned.Intersect(found.State.Backing.Issuers())
+		}
 	}
 	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.Ledger, b.Ledger) })
 	for _, event := range events {
 		details := &event.Details
 		for _, found := range candidates[details.Inputs[0].ID] {
 			found.ReclaimedAs = append(found.ReclaimedAs, details.Receipts[0].State.ID)
+			found.ReclaimsUnknownAt.Remove(event.Ledger)
 			if !found.Status.IsLive() {
 				found.Ledger, found.Status, found.State.Version = event.Ledger, message.StatusReclaimed, details.Inputs[0].Version
 			}
@@ -129,25 +140,26 @@ func (c *Client) addReclaims(ctx context.Context, results []Receipt, answered la
 
 // readReclaims returns the events in which issuer has replaced one of ids. A reclaim is among the
 // newest events of its ID, so only the truncated history of several IDs can lack one.
-func (c *Client) readReclaims(ctx context.Context, issuer label.LedgerID, ids []receipt.ID) ([]Event, error) {
+func (c *Client) readReclaims(ctx context.Context, issuer label.LedgerID, ids []receipt.ID) (ledgerHistory, error) {
 	history, err := c.readHistory(ctx, issuer, ids)
 	if err == nil && history.isTruncated && len(ids) > 1 {
 		firstHalf, err := c.readReclaims(ctx, issuer, ids[:len(ids)/2])
 		if err != nil {
-			return nil, err
+			return ledgerHistory{}, err
 		}
 		secondHalf, err := c.readReclaims(ctx, issuer, ids[len(ids)/2:])
-		return slices.Concat(firstHalf, secondHalf), err
+		return ledgerHistory{events: slices.Concat(firstHalf.events, secondHalf.events), isPruned: firstHalf.isPruned || secondHalf.isPruned}, err
 	}
 	// The history of a replacement has the same event, and can be in the other half.
 	isSelected := map[receipt.ID]bool{}
 	for _, id := range ids {
 		isSelected[id] = true
 	}
-	return slices.DeleteFunc(history.events, func(event Event) bool {
+	history.events = slices.DeleteFunc(history.events, func(event Event) bool {
 		details := &event.Details
 		return details.Kind != message.EventReclaimed || len(details.Inputs) != 1 || len(details.Receipts) != 1 || !isSelected[details.Inputs[0].ID]
-	}), err
+	})
+	return history, err
 }
 
 func (r *Receipt) setRetired(retired label.Set) {

@@ -47,6 +47,10 @@ func (s *session) writeSearchNotices(output io.Writer, found *client.Receipt) {
 		fmt.Fprintf(output, "UNVERIFIED: no answer from %s. If %s is dishonest, the real receipt may be there.\n\n",
 			display.DescribeLedgers(manifest, found.Unavailable), manifest.DescribeLedger(found.Ledger))
 	}
+	if !found.ReclaimsUnknownAt.IsEmpty() {
+		fmt.Fprintf(output, "Pruned archives: %s. It is unknown whether they replaced this receipt after a retirement.\n\n",
+			display.DescribeLedgers(manifest, found.ReclaimsUnknownAt))
+	}
 	if !found.Retired.IsEmpty() {
 		fmt.Fprintf(output, "Retired, and not searched: %s. If the receipt was merged or split there, 'tessera history' names\n"+
 			"the results, and 'tessera holdings' lists its owner's replacements. Metal that a retired ledger issued is not replaced.\n\n", display.DescribeLedgers(manifest, found.Retired))

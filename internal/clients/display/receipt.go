@@ -36,6 +36,8 @@ type Receipt struct {
 	MovedTo *label.LedgerID `json:"moved_to,omitempty"`
 	// ReclaimedAs holds the receipts by which the issuers replaced this one after a retirement.
 	ReclaimedAs []receipt.ID `json:"reclaimed_as,omitempty"`
+	// ReclaimsUnknownAt holds the ledgers that may have pruned the record of such a replacement.
+	ReclaimsUnknownAt []int `json:"reclaims_unknown_at,omitempty"`
 	// RetiredLedgers holds those at which the search ended, without a live record or a replacement.
 	RetiredLedgers []int `json:"retired_ledgers,omitempty"`
 	// OpenOrder is the order of an OUTGOING receipt.
@@ -91,6 +93,7 @@ func NewFoundReceipt(found *client.Receipt) Receipt {
 	result := NewReceipt(&found.ReceiptView)
 	result.ControllerUnverified, result.UnavailableLedgers = !found.Unavailable.IsEmpty(), listLedgers(found.Unavailable)
 	result.ReclaimedAs, result.RetiredLedgers = found.ReclaimedAs, listLedgers(found.Retired)
+	result.ReclaimsUnknownAt = listLedgers(found.ReclaimsUnknownAt)
 	return result
 }
 

@@ -621,6 +621,7 @@ components:
         status: {enum: [ACTIVE, OUTGOING, MOVED, CONSUMED, REDEEMED, RECLAIMED, UNKNOWN]}
         retired_ledgers: {type: array, items: {type: integer}, description: The retired ledgers at which the search ended without a live record or a replacement.}
         reclaimed_as: {type: array, items: {type: string}, description: The receipts by which the issuers replaced this one after a retirement.}
+        reclaims_unknown_at: {type: array, items: {type: integer}, description: The ledgers that may have pruned the record of such a replacement.}
         kind: {type: string}
         quantity: {$ref: "#/components/schemas/Milligrams"}
         backing: {type: array, items: {$ref: "#/components/schemas/Share"}}
