@@ -58,6 +58,18 @@ A source that stops after a copy keeps the destination's archive pinned, within 
 
 **Tests.** `TestFastSalePinsAllItsAncestors`, `TestFastSalePinsAnAncestorFromAnEarlierDelivery`, `TestIdleSourceReleasesThePinOfAnAncestor`.
 
+## Both ends are retired, but a replica of the destination answers
+
+**Found** in review, and reproduced on real replicas. The issuer fetched the sale's own `Export` from the survivor, but the sale was undone if its input came from an order inside the source.
+
+**Cause.** The command searched only the remaining ledgers.
+
+**Fix.** With two or more retired ledgers, it reads each of their replicas that answers, and takes the other retired ledgers' certified `Export`s (`survivors.go`). The survivor delivers its own `Settle` in the drain, which `--force` skips.
+
+**Cost.** Up to two minutes per run. A longer archive or a lying survivor stops the run until `--force`.
+
+**Tests.** `TestRetirementRelaysAnExportFromARetiredDestination`, `TestRetirementRelaysNoUnprovenExportOfASurvivor`.
+
 ## Open
 
 A source keeps no `Export` of a local order from before rules version 3. A destination on earlier rules gets no copy of an item with its own backing, because it would dispute it.
@@ -73,7 +85,7 @@ No complete fix is possible with a bounded disk: at some size the destination mu
 
 If source and destination are both destroyed while the issuer is down, the remaining ledgers are identical whether the sale happened or not. `SAVED` would have to wait for a third ledger. That is either the issuer,
 which a `fast` order must not wait for, or a ledger outside the label, which no order may depend on. Only the holder's proof can keep such a sale. `TestRetirementKeepsAFastSaleBetweenTwoRetiredLedgers` is expected to fail.
-A [review](review-of-impossibility-arguments.md#second-review) has refuted a part of that argument. Reading a retired destination's surviving replicas was not built.
+A [review](review-of-impossibility-arguments.md#second-review) has refuted a part of that argument. Surviving replicas are now read, but backups are not.
 
 **A failed attempt** for all three cases made the client ignore the sources, so that such a sale is `PENDING`. A `fast` sale then waits for an issuer that is down, which the manual excludes:
 `TestFastSaleOfAConfirmedUnendorsedReceiptNeedsNoIssuer` failed. A buyer gets that behavior with `--confirmed`, and a ledger with its default policy.
