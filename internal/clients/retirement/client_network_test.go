@@ -24,7 +24,8 @@ func TestOneReplicaCannotRefuteARecord(t *testing.T) {
 	} {
 		queryInTurn := func(accept func([]byte) error) (err error) {
 			for _, answer := range answers[:proof.QuorumSize] {
-				if err = errors.ErrUnsupported; answer != "" {
+				err = errors.ErrUnsupported
+				if answer != "" {
 					err = accept([]byte(answer))
 				}
 			}

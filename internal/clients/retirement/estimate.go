@@ -27,6 +27,9 @@ type arrival struct {
 // applyParkedStatements follows each receipt that has left a retired ledger, until it has left for the last time or is stranded.
 func (p *planner) applyParkedStatements(ctx context.Context) error {
 	hasArrived := map[arrival]bool{}
+	for _, trade := range p.outgoingTrades {
+		hasArrived[arrival{trade.settle.Author, trade.settle.OrderID, reclaim.FormTransit}] = true
+	}
 	for ledger := range p.remaining.All() {
 		scan := p.scans[ledger]
 		for _, found := range scan.statements {

@@ -80,10 +80,12 @@ func (e *Exchange) mergeHeads(heads []proof.CertifiedHeader) (isComplete bool) {
 			isComplete = false
 		}
 	}
+	if errors.Is(e.set.loadError, fs.ErrNotExist) {
+		encoded, _ := e.set.encodeHeads()
+		e.set.loadError, isChanged = nil, len(encoded) > 0
+	}
 	if e.set.loadError != nil {
-		if !errors.Is(e.set.loadError, fs.ErrNotExist) {
-			e.loop.Logger().Warn("the file of other ledgers' certificates is damaged; replacing it", "error", e.set.loadError)
-		}
+		e.loop.Logger().Warn("the file of other ledgers' certificates is damaged; replacing it", "error", e.set.loadError)
 		e.set.loadError, isChanged = nil, true
 	}
 	if isChanged {

@@ -131,7 +131,7 @@ func (a *authorityNetwork) findSettlementHeights(id label.LedgerID, orderIDs []r
 	for blockIndex, block := range a.archives[id] {
 		for _, encoded := range block.events {
 			event, _ := message.ParseEvent(encoded)
-			if index := slices.Index(orderIDs, event.ID); index >= 0 && event.Kind == message.EventSettled {
+			if index := slices.Index(orderIDs, event.ID); index >= 0 && event.Kind == message.EventSettled && uint64(blockIndex) >= a.prunedHeights[id] {
 				heights[index] = uint64(blockIndex + 1)
 			}
 		}

@@ -24,7 +24,8 @@ func TestRetirementHoldsASwapThatARevokedKeyHasRelayed(t *testing.T) {
 	swap, relayCount := c.swapAtF(), 0
 	c.beforeCall = func(kind message.RequestKind) error {
 		if kind == message.RequestAuthorityRelay {
-			if relayCount++; relayCount == 2 {
+			relayCount++
+			if relayCount == 2 {
 				return errors.New("interrupted")
 			}
 		}
@@ -59,6 +60,10 @@ func TestRetirementHoldsASaleWhoseExportIsPrunedBeforeItsProof(t *testing.T) {
 	}
 	c, sale := newCase()
 	c.requireHeldOrder()
+	estimate, err := retirement.EstimateReclaims(t.Context(), c.newConfig([]retirement.ProvenTrade{sale}), ledgerF)
+	if err != nil || estimate.ReclaimedCount != 0 {
+		t.Errorf("estimate is %+v and error is %v, expected no reclaimed receipt", estimate, err)
+	}
 	c.retireF(sale)
 	if bought := c.nodes[ledgerC].ReadReceipt(c.ofAlice.ID); !bought.Confirmed {
 		t.Errorf("the buyer's receipt is %+v, expected its claim to confirm it", bought)
