@@ -18,9 +18,17 @@ number is corrected. A torn write passes for that by chance in under 1 of 10,000
 newest log was cut at an offset equals one that a power loss left when the log had that length. The same holds for a killed gateway's last record
 whose sectors became zeros. The ledgers never see a key. Refusing both would refuse every store whose last gateway crashed, although
 another must then take over. In a reused log file, any bytes can follow the last record, so a trailer inside it is not used as evidence.
-All this ends at the first start of a later release. A [review](review-of-impossibility-arguments.md#second-review) named a check against the ledgers, which was not built.
+All this ends at the first start of a later release.
 
-**Tests.** `TestTruncatedLogOfFirstReleaseUnbindsNoKey` is expected to fail. `TestEachFlippedBitInLastRecordOfFirstReleaseIsDetected`,
+**A check against the ledgers.** A gateway sends an order only after its key is synced. So if the log ends inside the write of a key, the gateway asks the ledgers for that order, and
+refuses the store if one has recorded it. With a log of the real release, that turned a second order into a 503. It delays a first start after such a torn write by up to 10 s.
+It covers only about a third of the offsets of a log of single trades: not a cut inside an outcome, or after a record's first chunk. It also misses an order that is pruned, or whose ledger does not answer.
+
+The [review's](review-of-impossibility-arguments.md#second-review) full check, for any own order that the store lacks, would refuse intact stores. That release stores an order without a key only after it is saved.
+A crash before that write leaves the same directory and ledgers as the same order with a key whose record was cut off. So every check misses the second case or refuses the first.
+
+**Tests.** `TestTruncatedLogOfFirstReleaseUnbindsNoKey` is expected to fail. `TestLogThatEndsInsideBindingOfRecordedOrderIsRefused`,
+`TestEachFlippedBitInLastRecordOfFirstReleaseIsDetected`,
 `TestErasedLastRecordInClosedLogOfFirstReleaseIsDetected`, `TestEachTornWriteOfFirstReleaseIsAccepted`, `TestLogOfFirstReleaseThatEndsNearBlockBoundary`,
 `TestDamagedFileUnbindsNoKey`, `TestMissingDatabaseIsNotCreatedAgain`, `TestDamagedLogTailOfFirstReleaseUnbindsNoKey`,
 `TestDamagedChunkHeaderOfFirstReleaseUnbindsNoKey`, `TestStoreWithoutCommitNumbersOpensUnlessManifestIsDamaged`.

@@ -11,5 +11,8 @@ Earlier numbers exist only as hashes, so the ledger looks up the Cyrillic and Gr
 in its own letters. Closing that needs another migration from the archive. Cost: up to 27 hashes and lookups per issued warrant
 ([measured later](new-slow-look-alike-spellings.md)).
 
+A prototype without the limit of 27 found the number of the open test, but cannot be used. It hashes 729 spellings of `TOPEKA-1` (0.2 ms) and 78,732 of `ANTWERP-CATHODE-1`
+(106 ms on a loaded machine), so one import would stall a ledger. The migration was not built: it needs a scan of every archived issuance, and would still miss pruned ones.
+
 Tests: the ledger script `warrant_homoglyphs`, and `TestUpgradedLedgerIssuesNoOtherSpellingOfAWarrant`.
 `TestEarlierWarrantInMixedScriptsIsNotIssuedAgain` is expected to fail.

@@ -17,6 +17,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/orderstore"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -85,12 +86,19 @@ func NewHandler(connection *client.Client, profile identity.Profile, token strin
 
 func newGateway(ctx context.Context, connection *client.Client, profile identity.Profile, token string) *gateway {
 	locator, metrics := client.NewLocator(connection), newMetrics(connection)
+	store := NewOrderStore(profile)
+	store.IsOrderRecorded = func(id receipt.OrderID) bool {
+		lookupContext, cancel := context.WithTimeout(ctx, earlierOutcomeTimeout)
+		defer cancel()
+		outcome, _ := connection.GetOutcome(lookupContext, id) // After an error it is not recorded.
+		return outcome.IsRecorded()
+	}
 	return &gateway{
 		wallet: &wallet.Wallet{Client: connection, Profile: profile, Locator: locator}, client: connection, metrics: metrics,
 		tokenDigest: sha256.Sum256([]byte(token)), limitedTokens: NewTokenStore(profile), alerts: client.NewAlertReader(connection),
 		settler: &settler{
 			ctx: ctx, client: connection, locator: locator, metrics: metrics, watchSlots: make(chan struct{}, maxWatchedOrders), watchedOrders: new(sync.Map),
-			store: NewOrderStore(profile), version1: version1Directory(filepath.Join(profile.Directory, "gateway", "requests")),
+			store: store, version1: version1Directory(filepath.Join(profile.Directory, "gateway", "requests")),
 		},
 		bufferedBytes: newSharedLimit(maxBufferedBytes),
 		readSlots:     newSharedLimit(maxConcurrentReads),

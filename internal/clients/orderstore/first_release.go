@@ -75,11 +75,7 @@ func checkLogTail(name string, content *io.SectionReader) error {
 	if !isLog || err != nil {
 		return err
 	}
-	offset := 0
-	for reader := newLogReader(record.NewReader, data, logNumber); err == nil; {
-		offset = int(reader.Offset())
-		err = skipRecord(reader)
-	}
+	offset, err := findLogEnd(data, logNumber)
 	laterData := data[min(offset+shortHeaderBytes, len(data)):] // Padding can precede the invalid record's own header.
 	number, start := uint32(logNumber), min(skipPadding(data, offset), len(data))
 	if hasRecordStart(laterData, number) || hasLaterTrailer(data[start:], number) || hasCorrectableChunk(data, start, number) ||
@@ -87,6 +83,15 @@ func checkLogTail(name string, content *io.SectionReader) error {
 		return fmt.Errorf("%s has an invalid record at offset %d", name, offset)
 	}
 	return nil
+}
+
+// findLogEnd returns the offset after the valid records, and the error of reading there.
+func findLogEnd(log []byte, logNumber wal.NumWAL) (offset int, err error) {
+	for reader := newLogReader(record.NewReader, log, logNumber); err == nil; {
+		offset = int(reader.Offset())
+		err = skipRecord(reader)
+	}
+	return offset, err
 }
 
 // newLogReader is generic because Pebble does not export the type of the log number that newReader takes.

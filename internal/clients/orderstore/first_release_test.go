@@ -24,7 +24,7 @@ func TestFirstReleaseCannotLockUpgradedStore(t *testing.T) {
 	firstReleaseLock := flock.New(filepath.Join(directory, "lock"))
 	defer firstReleaseLock.Close()
 	checkError(t, firstReleaseLock.Lock())
-	if _, err := openBackend(vfs.Default, directory, func(error) {}); !errors.Is(err, errDisconnected) {
+	if _, err := openBackend(vfs.Default, directory, nil, func(error) {}); !errors.Is(err, errDisconnected) {
 		t.Fatalf("error is %v while the first release runs, expected %v", err, errDisconnected)
 	}
 	checkError(t, firstReleaseLock.Unlock())

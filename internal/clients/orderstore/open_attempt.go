@@ -2,6 +2,7 @@ package orderstore
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/tevora-clearing/tessera/internal/common/durable"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // reopenInterval is how long the error of an attempt stands, so that requests do not each replay a damaged log.
@@ -28,17 +30,17 @@ type openAttempt struct {
 	blockOnce  sync.Once
 }
 
-func startOpenAttempt(fileSystem vfs.FS, directory string) *openAttempt {
+func startOpenAttempt(fileSystem vfs.FS, directory string, isOrderRecorded func(receipt.OrderID) bool) *openAttempt {
 	a := &openAttempt{done: make(chan struct{}), blocked: make(chan struct{})}
 	go func() {
 		defer close(a.done)
-		a.backend, a.err = openBackend(fileSystem, directory, a.reportWriteError)
+		a.backend, a.err = openBackend(fileSystem, directory, isOrderRecorded, a.reportWriteError)
 		a.endedAt = time.Now()
 	}()
 	return a
 }
 
-func openBackend(fileSystem vfs.FS, directory string, reportError func(error)) (backend, error) {
+func openBackend(fileSystem vfs.FS, directory string, isOrderRecorded func(receipt.OrderID) bool, reportError func(error)) (backend, error) {
 	err := durable.CreateDirectory(directory)
 	if err != nil {
 		return nil, err
@@ -52,6 +54,9 @@ func openBackend(fileSystem vfs.FS, directory string, reportError func(error)) (
 	case err != nil:
 		return nil, err
 	case isLocked:
+		if err := checkLogTruncation(fileSystem, filepath.Join(directory, databaseName), isOrderRecorded); err != nil {
+			return nil, errors.Join(err, lock.Unlock())
+		}
 		return startServer(fileSystem, directory, lock, reportError)
 	}
 	return dialServer(directory)

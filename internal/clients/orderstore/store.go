@@ -56,6 +56,10 @@ type backend interface {
 
 // Store is safe for concurrent use. Every write is synced before it returns, and concurrent writes share syncs.
 type Store struct {
+	// IsOrderRecorded, unless nil, reports whether a ledger has certified an outcome of the order.
+	// It must be set before the first use. See checkLogTruncation.
+	IsOrderRecorded func(receipt.OrderID) bool
+
 	directory  string
 	fileSystem vfs.FS
 	mutex      sync.Mutex
@@ -158,7 +162,7 @@ func (s *Store) getAttempt() *openAttempt {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isClosed && (s.attempt == nil || s.attempt.isRetryDue()) {
-		s.attempt = startOpenAttempt(s.fileSystem, s.directory)
+		s.attempt = startOpenAttempt(s.fileSystem, s.directory, s.IsOrderRecorded)
 	}
 	return s.attempt
 }
