@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -35,7 +36,7 @@ func TestDisputeThatEndsBetweenTwoReadsIsAlerted(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			network, cursor := startFakeNetwork(t), []byte("{}")
 			for index, suspects := range test.reads {
-				alerts := readAlertPages(t, network, suspects, &cursor)
+				alerts := readAlertPages(t, network, suspects, suspects.Disputed, &cursor)
 				if len(alerts) != test.expectedCounts[index] {
 					t.Fatalf("alert count is %d at read %d, expected %d", len(alerts), index, test.expectedCounts[index])
 				}
@@ -49,13 +50,25 @@ func TestDisputeThatEndsBetweenTwoReadsIsAlerted(t *testing.T) {
 	}
 }
 
+func TestDisputeThatEndsBetweenPollAndListingIsAlerted(t *testing.T) {
+	knownbug.ExpectFailure(t, "alert count is 0", func(t *testing.T) {
+		network, cursor := startFakeNetwork(t), []byte("{}")
+		polled := api.SuspectsResult{Suspects: api.Suspects{Disputed: label.NewSet(sourceLedger)}, OpenedHeights: map[label.LedgerID]uint64{sourceLedger: 20}}
+		answered := api.SuspectsResult{Answered: map[label.LedgerID]api.AnsweredChallenge{sourceLedger: {OpenedHeight: 20, AnswerHeight: 25}}}
+		alerts := append(readAlertPages(t, network, polled, label.Set{}, &cursor), readAlertPages(t, network, answered, label.Set{}, &cursor)...)
+		if len(alerts) != 3 {
+			t.Errorf("alert count is %d, expected 3", len(alerts))
+		}
+	})
+}
+
 // readAlertPages reads one alert at a time from a ledger that reports suspects, and advances the encoded AlertPosition in cursor.
-func readAlertPages(t *testing.T, network *fakeNetwork, suspects api.SuspectsResult, cursor *[]byte) (alerts []Alert) {
+func readAlertPages(t *testing.T, network *fakeNetwork, suspects api.SuspectsResult, disputedBy label.Set, cursor *[]byte) (alerts []Alert) {
 	var ids []byte
 	views := map[receipt.ID]*message.ReceiptView{}
 	for _, id := range []receipt.ID{{1}, {2}, {3}} {
 		ids, views[id] = append(ids, id[:]...), network.newView(id, 1, destinationLedger)
-		views[id].Label.DisputedBy = suspects.Disputed
+		views[id].Label.DisputedBy = disputedBy
 	}
 	arrival := message.Event{Kind: message.EventSettled, Receipts: []message.ReceiptView{*views[receipt.ID{3}]}}
 	answers := map[string]any{

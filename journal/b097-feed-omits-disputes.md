@@ -13,6 +13,7 @@ The cost is 17 bytes of state per such exporter, and an entry per ledger in a cu
 
 If that feed is pruned or takes over 3 s, later arrivals are alerted too. A dispute is still omitted under earlier rules, if an endorsement has since removed the exporter from the label, or if it
 ends in the second between the poll that first shows it and the listing. Tests: `TestDisputeThatEndsBetweenTwoReadsIsAlerted`, and the simulator's `late_answer_ends_dispute`.
+`TestDisputeThatEndsBetweenPollAndListingIsAlerted` is expected to fail.
 
 **An issuer's dispute from before rules version 2 (open).** Its event names no owner, so the index of owners lacks it. Two designs were rejected without being built.
 Finding it in the feed query needs all receipts that the owner held at that height, and so the whole earlier feed for each page. Finding it in the holdings needs a scan of

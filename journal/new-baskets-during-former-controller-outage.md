@@ -8,3 +8,4 @@
   becomes settled trades. A search that runs out of time says so.
 - **Result.** The file settles in 4 to 11 s. If A is not the issuer, each send with the default `timeout` saves about 200 baskets.
 - **Tests.** `TestIssuersOwnExportNeedsNoArchiveQuery`, `TestConcurrentBasketSearchesFinishInTurn`, `TestSearchSemaphoreServesOldestUncanceledSearch`.
+- **Open.** A trade's timeout includes its wait behind the file's other trades. `TestTradesOfOneFileDoNotTimeOutTogether` is expected to fail.

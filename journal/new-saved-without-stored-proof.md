@@ -13,4 +13,4 @@ that the order has settled. A command also keeps a `PENDING` order in `pending/`
 **Limits.** Commands have no idempotency key. A repeated sale signs nothing because the seller no longer owns the input. For an order that is not in `pending/`,
 such as another profile's, `order status` still only warns if the sources cannot supply the proof: after pruning, `PENDING` would be permanent.
 
-**Test.** `TestCommandReportsNoSavedSaleWithoutItsProof`.
+**Test.** `TestCommandReportsNoSavedSaleWithoutItsProof`. `TestRestartedGatewayWhileOneLedgerIsDown/proof_for_another_profile` is expected to fail.

@@ -38,6 +38,13 @@ func TestRestartedGatewayWhileOneLedgerIsDown(t *testing.T) {
 	t.Run("retry of a settled order", func(t *testing.T) {
 		requireContains(t, restarted.sendRequest(t, "/v1/transfer", transfer), "SAVED")
 	})
+	t.Run("proof for another profile", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "exit code is 0, expected 4", func(t *testing.T) {
+			other := user
+			other.t = t
+			other.requireExitCode(4, "order", "status", records[0].OrderID.String(), "--timeout", waitTimeout.String())
+		})
+	})
 	t.Run("feed from now", func(t *testing.T) {
 		knownbug.ExpectFailure(t, "HTTP 503", func(t *testing.T) {
 			requireContains(t, restarted.sendRequest(t, "/v1/owners/owner/events?cursor=now&timeout=8s", ""), "HTTP 200")
