@@ -17,3 +17,18 @@ That also keeps the output which shows that a pruning issuer has applied a swap 
 **Cost.** One such order delays all stranded receipts until its claim or `--undecided return`. In a network that prunes, that includes runs without `--undecided hold`, which already exited with 1.
 
 **Tests.** `TestRetirementHoldsEveryInputOfAHeldOrder`, and the four tests after it.
+
+## The run for a second ledger reclaimed the input
+
+**Found by** the test of that fix. A `fast` basket went from one lost ledger to another. The run for the destination, with `--undecided hold`, failed because the source was down.
+The run for the source then gave one input to the seller, and the buyer's proof never applied.
+
+**Cause.** The first run had deferred its ledger, and `decideUndecidedOrders` skipped the orders to a deferred ledger.
+
+**Fix.** Such an order also holds everything if an issuer lacks an input, under every `--undecided` policy. It defers no further ledger, so the run for its destination finishes both.
+
+**Cost.** The second ledger's receipts wait for that run.
+
+**Limit.** An order that no remaining ledger knows holds nothing, as with a single retired ledger.
+
+**Test.** `TestRetirementHoldsEveryInputOfAnOrderToADeferredLedger`.

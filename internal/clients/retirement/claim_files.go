@@ -15,7 +15,7 @@ import (
 	"github.com/tevora-clearing/tessera/message"
 )
 
-// ClaimFiles loads claims, and keeps copies of them until a run has applied them. Every
+// ClaimFiles loads claims, and keeps copies of them until a run leaves nothing stranded. Every
 // run works on all retired ledgers, so it needs the claims of the unfinished runs before it.
 //
 // Directory has the copies, and an empty subdirectory for each ledger for which the authority awaits no more claims. Other retired ledgers are deferred.
@@ -153,9 +153,9 @@ func (c *ClaimFiles) RecordResult(report *Report, runErr error) error {
 	if runErr != nil {
 		return runErr
 	}
-	// A ledger is deferred before its claims are deleted, so that an interruption leaves one or the other.
 	err := c.deferLedgers(report.AwaitingClaims)
-	if err == nil {
+	// A claim can have the only preimage of a digest that is still stranded.
+	if report.AwaitingClaims.IsEmpty() && report.Deferred.IsEmpty() {
 		err = c.deleteCopies(func(string, string) bool { return true })
 	}
 	if !report.AwaitingClaims.Contains(c.Ledger) {

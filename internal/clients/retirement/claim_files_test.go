@@ -55,7 +55,8 @@ func TestRunForAnotherLedgerHasTheClaimsOrDefers(t *testing.T) {
 		"in another profile":       {err: client.ErrUnavailable, usesOtherProfile: true, expectedDeferred: label.NewSet(claimLedger)},
 		"after an unapplied claim": {err: &UnappliedClaimsError{Names: []string{claimPath}}, expectedDeferred: label.NewSet(claimLedger)},
 		"after a complete run":     {},
-		"while orders are held":    {report: Report{AwaitingClaims: label.NewSet(claimLedger)}, expectedDeferred: label.NewSet(claimLedger)},
+		"while orders are held":    {report: Report{AwaitingClaims: label.NewSet(claimLedger)}, expectedClaimCount: 1, expectedDeferred: label.NewSet(claimLedger)},
+		"with a deferred ledger":   {report: Report{Deferred: label.NewSet(otherLedger)}, expectedClaimCount: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()

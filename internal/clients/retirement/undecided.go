@@ -145,10 +145,16 @@ func (r *run) shouldHold(orderID receipt.OrderID, order *undecidedOrder) bool {
 // decideUndecidedOrders decides each sale once for all its issuers. It sets r.heldPreimages and the report's orders.
 func (p *planner) decideUndecidedOrders() {
 	p.heldPreimages, p.report.HeldOrders, p.report.AwaitingClaims, p.report.HoldsAll = map[*reclaim.Preimage]bool{}, nil, label.Set{}, false
-	var otherOrders []receipt.OrderID
+	var otherOrders, deferredOrders []receipt.OrderID
 	for orderID, order := range p.collectUndecidedOrders() {
 		destination := order.preimages[0].Order.Header.Destination
-		if !order.mayChangeOwner() || order.hasReturn && !order.hasSettle || p.Deferred.Contains(destination) {
+		if !order.mayChangeOwner() || order.hasReturn && !order.hasSettle {
+			continue
+		}
+		if p.Deferred.Contains(destination) {
+			if p.mayNeedOtherDigests(order) {
+				deferredOrders = append(deferredOrders, orderID)
+			}
 			continue
 		}
 		if !p.shouldHold(orderID, order) {
@@ -168,12 +174,16 @@ func (p *planner) decideUndecidedOrders() {
 			p.report.HeldOrders, p.report.HoldsAll = append(p.report.HeldOrders, found.OrderID), true
 		}
 	}
-	if p.report.HoldsAll {
-		p.report.HeldOrders = append(p.report.HeldOrders, otherOrders...)
-		p.holdAllDigests()
-	} else {
+	if !p.report.HoldsAll && len(deferredOrders) == 0 {
 		p.report.ReturnedOrders = append(p.report.ReturnedOrders, otherOrders...)
+		return
 	}
+	heldLedgers := p.holdAllDigests()
+	// deferredOrders alone defer no further ledger. Otherwise the runs for two ledgers could defer each other forever.
+	if p.report.HoldsAll {
+		p.report.AwaitingClaims = p.report.AwaitingClaims.Union(heldLedgers)
+	}
+	p.report.HeldOrders, p.report.HoldsAll = slices.Concat(p.report.HeldOrders, otherOrders, deferredOrders), true
 }
 
 // mayNeedOtherDigests reports whether a later claim of order can depend on more than its transit digests. An issuer
@@ -195,11 +205,13 @@ func (p *planner) mayNeedOtherDigests(order *undecidedOrder) bool {
 	return summary.Header.Mode != receipt.ModeConfirmed || len(order.items) < summary.ItemCount
 }
 
-func (p *planner) holdAllDigests() {
+// holdAllDigests returns the retired ledgers of those digests.
+func (p *planner) holdAllDigests() (ledgers label.Set) {
 	for issuer := range p.remaining.All() {
 		for _, preimage := range p.scans[issuer].registry {
 			p.heldPreimages[preimage] = true
-			p.report.AwaitingClaims = p.report.AwaitingClaims.Union(label.NewSet(preimage.GetLedgers()).Intersect(p.retired))
+			ledgers = ledgers.Union(label.NewSet(preimage.GetLedgers()))
 		}
 	}
+	return ledgers.Intersect(p.retired)
 }

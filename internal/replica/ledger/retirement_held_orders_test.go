@@ -121,3 +121,24 @@ func TestHeldConfirmedOrderFromRemainingSourcesHoldsOnlyItsInputs(t *testing.T) 
 		t.Errorf("report is %+v and error is %v, expected one held order and one reclaimed receipt", report, err)
 	}
 }
+
+// Issuer A has its Export of a fast swap from F to C, and issuer B still has the state digest at F.
+func TestRetirementHoldsEveryInputOfAnOrderToADeferredLedger(t *testing.T) {
+	for _, policy := range []retirement.UndecidedPolicy{retirement.UndecidedAuto, retirement.UndecidedHold, retirement.UndecidedReturn} {
+		c, retired := newRetirementCase(t), label.NewSet(ledgerF, ledgerC)
+		c.moveBothToF()
+		c.blockRoutesFromF(ledgerB)
+		c.blocked[route{ledgerC, ledgerA}], c.blocked[route{ledgerC, ledgerB}] = true, true
+		swap, _ := c.submitOrder(ledgerC, []receipt.State{c.ofAlice, c.ofBob}, receipt.NewTransfer(&c.ofAlice, bob), receipt.NewTransfer(&c.ofBob, alice))
+		c.deferred, c.undecided = label.NewSet(ledgerC), policy
+		report, err := c.retireLedgers(retired)
+		if err != nil || !report.HoldsAll || report.ReclaimedCount != 0 || report.Deferred != c.deferred || !report.AwaitingClaims.IsEmpty() {
+			t.Fatalf("policy %q gives report %+v and error %v, expected that all receipts wait for the run for ledger C alone", policy, report, err)
+		}
+		c.deferred = label.Set{}
+		_, err = c.retireLedgers(retired, swap)
+		c.requireNoError(err)
+		c.requireOwner(ledgerA, bob)
+		c.requireOwner(ledgerB, alice)
+	}
+}
