@@ -11,3 +11,15 @@ a backup refuses a damaged one, and a restart replaces it with what still verifi
 **Cost.** A larger record. Backups of earlier releases lack the file until they are updated.
 
 **Tests.** `TestCopiesKeepTheKeyring`, `TestDamagedKeyringFileIsReplacedOnce`.
+
+## An update replaced intact epochs
+
+**Found by** the test of that fix. After one flipped bit in `keyring.json`, an update exited with 0 and overwrote the backup's intact copy, with the same loss.
+
+**Cause.** The restart saved the file without the damaged chain and with a valid checksum. A file of an earlier release had no checksum until its next change.
+
+**Fix.** An update keeps each chain that the replica's file does not extend, and the later manifest. A rebuild takes the chains of all disks. A replica loads each chain that verifies, and adds a missing checksum when it starts.
+
+**Cost.** A chain that was damaged before the file had a checksum stays in the backup, and causes a warning after a restore.
+
+**Tests.** `TestBackupUpdateKeepsKeyEpochs`, `TestCloneHasTheKeyEpochsOfEveryDisk`, `TestKeyringFileWithoutChecksumIsDueForASave`.

@@ -26,7 +26,7 @@ type keyringFile struct {
 	keyring *proof.Keyring
 	// revision is the last result of keyring.Revision.
 	revision uint64
-	// isDamaged is set from a failed verification until the next save.
+	// isDamaged is set from a failed verification, or a load without a checksum, until the next save.
 	isDamaged bool
 }
 
@@ -42,7 +42,7 @@ func (f *keyringFile) load() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	f.isDamaged = err != nil || storage.VerifyKeyring(encoded) != nil
+	f.isDamaged = err != nil || storage.VerifyKeyring(encoded) != nil || !storage.HasKeyringChecksum(encoded)
 	var contents keyringContents
 	if err == nil {
 		err = json.Unmarshal(encoded, &contents)

@@ -22,3 +22,11 @@ func TestDamagedKeyringFileIsReplacedOnce(t *testing.T) {
 		t.Fatalf("error is %v, expected an intact file that is not saved again", err)
 	}
 }
+
+func TestKeyringFileWithoutChecksumIsDueForASave(t *testing.T) {
+	file := keyringFile{path: filepath.Join(t.TempDir(), keyringFileName), keyring: prooftest.NewKeyring(2)}
+	err := errors.Join(os.WriteFile(file.path, []byte(`{"epoch_chains":[]}`), 0o600), file.load())
+	if err != nil || !file.checkForChange() {
+		t.Fatalf("error is %v, expected that a file without a checksum is due for a save", err)
+	}
+}

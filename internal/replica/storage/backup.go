@@ -26,11 +26,11 @@ func Backup(source, target FS, reportBytes func(count int)) (summary Summary, er
 			return err
 		}
 		next.Keyring, err = readKeyring(source) // It follows the blocks, so it has their epochs.
+		if err == nil {
+			next.Keyring, err = mergeKeyrings(previous.Keyring, next.Keyring, true)
+		}
 		if err != nil {
 			return err
-		}
-		if next.Keyring == nil {
-			next.Keyring = previous.Keyring
 		}
 		next.HasHeads, err = copyHeads(source, target)
 		if err != nil {

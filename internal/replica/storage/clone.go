@@ -36,7 +36,7 @@ func (s *Store) CloneTo(target FS, reportBytes func(count int), peers ...FS) err
 				return err
 			}
 		}
-		if err := errors.Join(copyIntactKeyring(target, slices.Concat([]FS{s.directory}, peers)), c.stagePrunedRuns(s.volumes)); err != nil {
+		if err := errors.Join(copyIntactKeyring(target, slices.Concat([]FS{s.directory}, peers, []FS{target})), c.stagePrunedRuns(s.volumes)); err != nil {
 			return err
 		}
 		return c.commitClone(s.directory, replayStart)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"slices"
 )
 
 const (
@@ -22,6 +23,11 @@ func AddKeyringChecksum(object []byte) []byte { return appendKeyringChecksum(obj
 
 func appendKeyringChecksum(fields []byte) []byte {
 	return fmt.Appendf(nil, "%s%s%d}", fields, keyringChecksumField, crc32.Checksum(fields, castagnoliTable))
+}
+
+// HasKeyringChecksum reports false for the keyring file of an earlier release.
+func HasKeyringChecksum(contents []byte) bool {
+	return bytes.Contains(contents, []byte(keyringChecksumField))
 }
 
 // VerifyKeyring returns ErrCorrupt if the contents of a keyring file are damaged.
@@ -45,6 +51,53 @@ func readKeyring(directory FS) ([]byte, error) {
 	return contents, VerifyKeyring(contents)
 }
 
+// keyringFields is a keyring file whose signatures are not verified. A replica loads each chain that verifies.
+type keyringFields struct {
+	Manifest    json.RawMessage `json:"manifest,omitempty"`
+	EpochChains [][]byte        `json:"epoch_chains"`
+}
+
+func (f *keyringFields) parseManifestVersion() uint64 {
+	var manifest struct {
+		Version uint64 `json:"version"`
+	}
+	_ = json.Unmarshal(f.Manifest, &manifest) // A missing or damaged version counts as 0.
+	return manifest.Version
+}
+
+// mergeKeyrings returns next with the chains that only previous has, because a replica rewrites a
+// damaged or missing file without the epochs that it has lost. Either argument can be nil.
+func mergeKeyrings(previous, next []byte, mergesManifest bool) ([]byte, error) {
+	if next == nil {
+		return previous, nil
+	}
+	var earlier, merged keyringFields
+	if err := json.Unmarshal(next, &merged); err != nil {
+		return nil, fmt.Errorf("%w: %s is damaged: %w", ErrCorrupt, KeyringFileName, err)
+	}
+	_ = json.Unmarshal(previous, &earlier) // It skips only the chains that cannot be decoded.
+	isChanged := false
+	// The chain of an admitted ledger verifies only with a manifest that lists that ledger.
+	earlierVersion, nextVersion := earlier.parseManifestVersion(), merged.parseManifestVersion()
+	if mergesManifest && (earlierVersion > nextVersion || earlierVersion > 0 && earlierVersion == nextVersion && !HasKeyringChecksum(next)) {
+		isChanged = !bytes.Equal(merged.Manifest, earlier.Manifest)
+		merged.Manifest = earlier.Manifest
+	}
+	for _, chain := range earlier.EpochChains {
+		if !slices.ContainsFunc(merged.EpochChains, func(other []byte) bool { return bytes.HasPrefix(other, chain) }) {
+			merged.EpochChains, isChanged = append(merged.EpochChains, chain), true
+		}
+	}
+	if !isChanged {
+		return next, nil
+	}
+	object, err := json.Marshal(merged)
+	if err != nil {
+		return nil, err
+	}
+	return AddKeyringChecksum(object), nil
+}
+
 // maybeWriteKeyring writes contents and reads them back, unless they are nil.
 func maybeWriteKeyring(directory FS, contents []byte) error {
 	if contents == nil {
@@ -57,16 +110,20 @@ func maybeWriteKeyring(directory FS, contents []byte) error {
 	return err
 }
 
-// copyIntactKeyring copies the first intact keyring file of sources, if there is one.
+// copyIntactKeyring copies the first intact keyring file of sources, if there is one, with the chains of the others.
 func copyIntactKeyring(target FS, sources []FS) error {
-	for _, source := range sources {
+	var merged []byte
+	for _, source := range slices.Backward(sources) {
 		contents, err := readKeyring(source)
+		if err == nil {
+			contents, err = mergeKeyrings(merged, contents, false) // A faulty replica can forge a manifest's version.
+		}
 		if ignoreDamage(err) != nil {
 			return err
 		}
-		if err == nil && contents != nil {
-			return maybeWriteKeyring(target, contents)
+		if err == nil {
+			merged = contents
 		}
 	}
-	return nil
+	return maybeWriteKeyring(target, merged)
 }
