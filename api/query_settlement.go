@@ -1,6 +1,9 @@
 package api
 
-import "github.com/tevora-clearing/tessera/receipt"
+import (
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
+)
 
 // QuerySettlement takes a SettlementQuery and returns a SettlementResult as JSON, to any client. It tells whether an
 // issuer has applied an order's Settle, also if the outputs have been spent since.
@@ -11,6 +14,9 @@ type SettlementQuery struct {
 	OrderID receipt.OrderID `json:"order_id"`
 	// Transits holds the concatenated transit digests of all the order's inputs.
 	Transits []byte `json:"transits"`
+	// Destination has settled the order in its block at SettledHeight.
+	Destination   label.LedgerID `json:"destination"`
+	SettledHeight uint64         `json:"settled_height"`
 }
 
 // SettlementResult shows that the issuer has registered OutputIDs if no flag is set.
@@ -25,6 +31,8 @@ type SettlementResult struct {
 	IsOpen bool `json:"open"`
 	// IsParked means that the Settle of one of the query's Transits waits for an earlier statement.
 	IsParked bool `json:"parked"`
+	// IsBehind means that the issuer has received no message of Destination from SettledHeight on.
+	IsBehind bool `json:"behind"`
 }
 
 // QueryUnconfirmed takes an UnconfirmedQuery and returns a label.Set as JSON, to any client. It has the issuers whose

@@ -77,14 +77,18 @@ func newSaleRoute(event *message.Event) (route saleRoute) {
 		exemptIssuers := issuers
 		for _, entry := range output.Label.Entries {
 			// An issuer with an incoming edge has held the receipt since its endorsement, so the other issuers need its statements.
-			if issuers.Len() > 1 && entry.Ledger != output.State.Controller && !entry.From.IsEmpty() {
+			// If the only other issuer is the source, the destination's statements have reached it with the receipt.
+			isBetweenIssuers := entry.Ledger == output.State.Controller && route.sources.Len() == 1 && issuers.Subtract(route.sources) == label.NewSet(entry.Ledger)
+			if issuers.Len() > 1 && !entry.From.IsEmpty() && !isBetweenIssuers {
 				exemptIssuers.Remove(entry.Ledger)
 			}
 		}
 		for _, entry := range output.Label.Entries {
-			if entry.Ledger != output.State.Controller || route.sources.Contains(entry.Ledger) {
-				route.earlierLedgers = route.earlierLedgers.Union(entry.From.Subtract(exemptIssuers))
+			senders := entry.From.Subtract(exemptIssuers)
+			if entry.Ledger == output.State.Controller && !route.sources.Contains(entry.Ledger) {
+				senders = senders.Subtract(route.sources) // The sale itself has added these edges.
 			}
+			route.earlierLedgers = route.earlierLedgers.Union(senders)
 		}
 	}
 	return route

@@ -112,7 +112,8 @@ func (f *fallbackCheck) haveInputsLeftSource(ctx context.Context, source *sessio
 // contradictsSale takes a source's records of the ID of input. A forgery under that ID must not count.
 func (f *fallbackCheck) contradictsSale(records []Receipt, input *saleInput, inputVersion uint64) bool {
 	// On earlier releases every sale has a fallbackCheck, and polling all their sources would multiply the load.
-	acceptsOutgoing := f.isDestinationOld && f.issuer.isOld.Load()
+	// An issuer that has pruned the order has shown that it is decided, so the source only lags.
+	acceptsOutgoing := f.isDestinationOld && f.issuer.isOld.Load() || f.issuer.isPruned.Load()
 	// An issuer that has exported an input and kept it too must not keep the sale at an honest destination Pending.
 	acceptsActive := input.Source == f.issuer.ledger && !f.issuer.isPruned.Load()
 	returned := receipt.ReturnedDigest(input.transit)

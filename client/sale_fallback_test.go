@@ -96,3 +96,40 @@ func TestWatchedSaleRejectsTheOutputOfAnotherOrder(t *testing.T) {
 	outcome, err := network.client.Watch(newContext(t, hangTimeout), request)
 	requireOutcome(t, outcome, err, Pending, ErrDishonestLedger)
 }
+
+func TestStateOfAPruningIssuerDecidesASale(t *testing.T) {
+	t.Parallel()
+	pruned := api.SettlementResult{IsPruned: true}
+	for name, scenario := range map[string]saleScenario{
+		"input is registered":     {settlement: pruned, oldDestinationCount: 4, isInputRegistered: true},
+		"channel is behind":       {settlement: api.SettlementResult{IsPruned: true, IsBehind: true}, oldDestinationCount: 4},
+		"input is consumed":       {settlement: pruned, oldDestinationCount: 4, expected: Saved},
+		"source lacks the Settle": {settlement: pruned, buildSourceRecord: newLiveRecordBuilder(message.StatusOutgoing), expected: Saved},
+	} {
+		t.Run(name, scenario.runTest)
+	}
+}
+
+func TestSaleRouteHasTheEarlierLedgersOfAReceiptThatReturns(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ issuers, path, expected []label.LedgerID }{
+		"to one of two issuers":         {[]label.LedgerID{0, 1}, []label.LedgerID{3, 1, 2, 1}, []label.LedgerID{1, 3}},
+		"twice over the same edge":      {[]label.LedgerID{0, 1}, []label.LedgerID{2, 1, 2, 1}, []label.LedgerID{1}},
+		"to a ledger that is no issuer": {[]label.LedgerID{0}, []label.LedgerID{0, 3, 1, 2, 1}, []label.LedgerID{1, 3}},
+		"no return":                     {[]label.LedgerID{0, 1}, []label.LedgerID{2, 3}, nil},
+	} {
+		sourceIndex := len(test.path) - 2
+		output := message.ReceiptView{State: receipt.State{Controller: test.path[sourceIndex+1]}}
+		for _, issuer := range test.issuers {
+			output.State.Backing = append(output.State.Backing, receipt.Share{Issuer: issuer, Quantity: receipt.Tonne})
+		}
+		output.Label.Endorse(label.NewSet(test.issuers...), test.path[0])
+		for index, next := range test.path[1:] {
+			output.Label.AddEdge(test.path[index], next)
+		}
+		route := newSaleRoute(&message.Event{Inputs: []message.SettledInput{{Source: test.path[sourceIndex]}}, Receipts: []message.ReceiptView{output}})
+		if route.earlierLedgers != label.NewSet(test.expected...) {
+			t.Errorf("%s: earlierLedgers is %v, expected %v", name, route.earlierLedgers, test.expected)
+		}
+	}
+}

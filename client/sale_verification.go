@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -53,6 +55,8 @@ type issuerCheck struct {
 	*session
 	order saleOrder
 	route saleRoute
+	// settledHeader is that of the destination's block with the sale.
+	settledHeader *proof.Header
 	// isDelivered means that the destination's channel positions cover the sale.
 	isDelivered bool
 	// outputs carry the issuer's backing, and have not been seen in its registry.
@@ -70,7 +74,7 @@ type issuerCheck struct {
 }
 
 func newIssuerCheck(issuer *session, result *outcomeResult, isDelivered bool) *issuerCheck {
-	check := &issuerCheck{session: issuer, order: newSaleOrder(result.operation), route: result.route, isDelivered: isDelivered}
+	check := &issuerCheck{session: issuer, order: newSaleOrder(result.operation), route: result.route, settledHeader: &result.outcome.certified.Header, isDelivered: isDelivered}
 	for index := range result.outcome.Receipts {
 		// The caller can get the outcome, and modify it, while the check still runs.
 		if state := result.outcome.Receipts[index].State; state.Backing.Contains(issuer.ledger) {
@@ -126,6 +130,9 @@ func (k *issuerCheck) hasSettlement(ctx context.Context) bool {
 	// If an issuer that is also a source omits the order, the fallbackCheck reads whether the inputs have left it.
 	isSource := slices.ContainsFunc(inputs, func(input saleInput) bool { return input.Source == k.ledger })
 	isMissing := lacksOutput && !result.IsPruned && (!k.isDelivered || !isSource)
+	if lacksOutput && result.IsPruned {
+		isMissing = result.IsBehind || k.mayHaveUnspentInput(inputs)
+	}
 	isDenied := result.IsReturned || result.IsOpen || isMissing || result.IsParked && !k.acceptsParkedSettle()
 	k.isDenied.Store(isDenied)
 	if lacksOutput && !isDenied {
@@ -133,6 +140,16 @@ func (k *issuerCheck) hasSettlement(ctx context.Context) bool {
 		k.cannotAnswer.Store(true)
 	}
 	return !lacksOutput && !isDenied
+}
+
+// mayHaveUnspentInput reports true unless the issuer answers that its registry has none of inputs.
+func (k *issuerCheck) mayHaveUnspentInput(inputs []saleInput) bool {
+	var digests []byte
+	for index := range inputs {
+		digests = append(digests, inputs[index].Digest[:]...)
+	}
+	confirming, err := k.queryRegistrations(digests)
+	return err != nil || slices.ContainsFunc(confirming, tracking.ReplicaSet.HasHonestReplica)
 }
 
 // acceptsParkedSettle reports false while the Settle may wait for a statement of route.earlierLedgers, which their retirement would lose.
@@ -143,7 +160,7 @@ func (k *issuerCheck) acceptsParkedSettle() bool {
 func (k *issuerCheck) querySettlement(ctx context.Context, inputs []saleInput) (api.SettlementResult, error) {
 	ctx, cancel := newCheckContext(ctx)
 	defer cancel()
-	query := api.SettlementQuery{OrderID: k.order.id}
+	query := api.SettlementQuery{OrderID: k.order.id, Destination: k.settledHeader.Ledger, SettledHeight: k.settledHeader.Height}
 	for index := range inputs {
 		query.Transits = append(query.Transits, inputs[index].transit[:]...)
 	}

@@ -36,6 +36,7 @@ type saleScenario struct {
 	isIssuerSource         bool
 	wasInputConfirmed      bool
 	isOutputConfirmed      bool
+	isInputRegistered      bool
 	// awaitsConfirm means that the destination lacks the issuer's Confirm.
 	awaitsConfirm bool
 	// failingQuery is a kind of query that every replica answers with an error.
@@ -103,7 +104,12 @@ func (s *saleScenario) scriptSale(t *testing.T, network *fakeNetwork) *Request {
 		r.certifyEvent(r.Ledger, r.settled)
 	})
 	script := *network.script.Load()
-	script.queryIssuer = s.answerIssuerQuery
+	script.queryIssuer = func(replica proof.ReplicaID, query *api.Query) []byte {
+		if query.Kind == api.QueryRegistrations && receipt.Digest(query.Body) == inputState.Digest() {
+			return codec.AppendBool(nil, s.isInputRegistered != (replica.Index == 0))
+		}
+		return s.answerIssuerQuery(replica, query)
+	}
 	var isSettled atomic.Bool
 	script.getChannels = func(proof.ReplicaID) api.ChannelsResult {
 		isSettled.Store(true)

@@ -55,6 +55,8 @@ type Position struct {
 	SentCount, ReceivedCount uint64
 	// AcknowledgedHeight is the height up to which the peer has acknowledged all batches.
 	AcknowledgedHeight uint64
+	// LinkedHeight is the height of the peer's highest header that has delivered batches.
+	LinkedHeight uint64
 }
 
 // ListPositions returns the committed height and each peer's position at it. No block may be uncommitted.
@@ -62,7 +64,7 @@ func (e *Endpoint) ListPositions() (height uint64, positions []Position) {
 	height = e.certified.Header.Height
 	for index := range e.peers {
 		peer := &e.peers[index]
-		position := Position{SentCount: peer.sentCount, ReceivedCount: peer.receivedCount, AcknowledgedHeight: height}
+		position := Position{SentCount: peer.sentCount, ReceivedCount: peer.receivedCount, AcknowledgedHeight: height, LinkedHeight: peer.linkedHeight}
 		if peer.acknowledgedCount < peer.sentCount {
 			position.AcknowledgedHeight = max(e.config.State.readBatch(label.LedgerID(index), peer.acknowledgedCount+1).height, 1) - 1
 		}

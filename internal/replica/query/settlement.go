@@ -47,6 +47,11 @@ func (s *Service) handleSettlement(q request, parameters api.SettlementQuery) (r
 			result.IsOpen = true
 		}
 	}
+	var linkedHeight uint64
+	if _, positions := s.config.Channels.ListPositions(); int(parameters.Destination) < len(positions) {
+		linkedHeight = positions[parameters.Destination].LinkedHeight
+	}
+	result.IsBehind = linkedHeight < parameters.SettledHeight
 	network, issuer, retired := s.config.Keyring.Network(), state.ID(), state.RetiredLedgers()
 	height := s.config.Engine.CommittedHeight()
 	return newArchiveResponse(func() (api.SettlementResult, error) {
