@@ -15,11 +15,12 @@ import (
 type lineage struct {
 	// produced holds the states in all events, and assets one real state per ID and asset.
 	produced map[listing.HeldVersion][]*receipt.State
-	assets   map[receipt.ID][]*receipt.State
+	assets   assetSets[receipt.ID]
 	// variants holds one state per ID and asset, real or not. Past maxFilteredCandidates it may repeat assets.
 	variants map[receipt.ID][]*receipt.State
-	// inputs holds the possible assets of the inputs of settled and returned orders.
-	inputs map[orderInput][]*receipt.State
+	// eventInputs holds the possible assets of the inputs of settled and returned orders, and orderInputs their unions.
+	eventInputs map[eventInput][]*receipt.State
+	orderInputs assetSets[orderInput]
 	// withoutOpenExport holds the assets of a version that are known to be ACTIVE, settled or returned.
 	withoutOpenExport map[listing.HeldVersion][]*receipt.State
 }
@@ -41,8 +42,8 @@ func (c *Client) removeForgedEvents(ctx context.Context, ledger label.LedgerID, 
 
 func newLineage(events []Event) (l *lineage, hasForgery bool) {
 	l = &lineage{
-		produced: map[listing.HeldVersion][]*receipt.State{}, assets: map[receipt.ID][]*receipt.State{},
-		variants: map[receipt.ID][]*receipt.State{}, inputs: map[orderInput][]*receipt.State{},
+		produced: map[listing.HeldVersion][]*receipt.State{}, assets: assetSets[receipt.ID]{},
+		variants: map[receipt.ID][]*receipt.State{}, eventInputs: map[eventInput][]*receipt.State{}, orderInputs: assetSets[orderInput]{},
 		withoutOpenExport: map[listing.HeldVersion][]*receipt.State{},
 	}
 	hasForgery = l.indexStates(events)
@@ -59,7 +60,7 @@ func (l *lineage) selectEvents(state *receipt.State, isActive bool, events []Eve
 	for _, event := range slices.Backward(events) {
 		if slices.ContainsFunc(event.Details.Receipts, func(view message.ReceiptView) bool { return view.State.Version == 0 && l.hasState(&view.State) }) {
 			for _, input := range listing.AppendConsumedVersions(nil, event.Ledger, &event.Details) {
-				l.assets[input.ID] = l.listCandidates(&event, input)
+				l.assets.addAssets(input.ID, l.listCandidates(&event, input))
 			}
 		}
 	}
@@ -97,8 +98,7 @@ func (l *lineage) indexStates(events []Event) (hasForgery bool) {
 
 // hasState accepts every state of an ancestor whose consumed version is pruned.
 func (l *lineage) hasState(state *receipt.State) bool {
-	assets, isAncestor := l.assets[state.ID]
-	return isAncestor && (len(assets) == 0 || slices.ContainsFunc(assets, state.HasSameAsset))
+	return l.assets.hasAsset(state.ID, state)
 }
 
 func (l *lineage) hasEvent(event *Event) bool {

@@ -99,3 +99,56 @@ func TestHistoryOmitsTheDisputeOfAnotherIssuersForgery(t *testing.T) { expectSep
 func TestHistoryOmitsTheDisputeOfAForgeryWithTheSameIssuer(t *testing.T) {
 	knownbug.ExpectFailure(t, `has events \[1 2\], expected \[1\]`, func(t *testing.T) { expectSeparateDispute(t, 1) })
 }
+
+// Replicas withhold order IDs from participants, so every event has order number 0.
+func TestHistorySeparatesAForgeryWithoutOrderIDs(t *testing.T) {
+	genuine, forged := newAssetState(1, 1, 1, 25), newAssetState(1, 1, 2, 2)
+	genuinePart, forgedPart := newAssetState(2, 0, 1, 10), newAssetState(4, 0, 2, 1)
+	arrival, forgedArrival := newLineageEvent(message.EventSettled, 0, nil, genuine), newLineageEvent(message.EventSettled, 0, nil, forged)
+	split := newLineageEvent(message.EventSettled, 0, []receipt.State{genuine}, genuinePart, newAssetState(3, 0, 1, 15))
+	forgedSplit := newLineageEvent(message.EventSettled, 0, []receipt.State{forged}, forgedPart, newAssetState(5, 0, 2, 1))
+	expectLineage(t, []Event{arrival, forgedArrival, split, forgedSplit}, genuinePart, 0, 2)
+	expectLineage(t, []Event{arrival, forgedArrival, forgedSplit, split}, forgedPart, 1, 2)
+
+	dispute := newLineageEvent(message.EventDisputed, 0, []receipt.State{genuine})
+	dispute.Details.Ledger = 1
+	expectLineage(t, []Event{arrival, forgedArrival, forgedSplit, dispute}, genuine, 0, 3)
+
+	export := newLineageEvent(message.EventExported, 0, []receipt.State{genuine})
+	export.Details.Ledger, split.Ledger = 3, 3
+	events, restored := []Event{arrival, forgedArrival, forgedSplit, export, split}, newAssetState(1, 2, 1, 25)
+	expectLineage(t, events, genuinePart, 0, 3, 4)
+	expectLineage(t, events, forgedPart, 1, 2)
+	expectLineage(t, events[:4], forgedPart, 1, 2) // The export is open.
+	expectLineage(t, []Event{arrival, forgedArrival, export, newLineageEvent(message.EventRestored, 0, nil, restored)}, restored, 0, 2, 3)
+}
+
+func TestHistoryOfAMergeKeepsBothAssetsOfOneID(t *testing.T) {
+	genuine, forged := newAssetState(1, 1, 1, 25), newAssetState(1, 1, 1, 2)
+	genuinePart, forgedPart, merged := newAssetState(2, 0, 1, 10), newAssetState(4, 0, 1, 1), newAssetState(6, 0, 1, 11)
+	expectLineage(t, []Event{
+		newLineageEvent(message.EventSettled, 1, nil, genuine),
+		newLineageEvent(message.EventSettled, 2, nil, forged),
+		newLineageEvent(message.EventSettled, 3, []receipt.State{genuine}, genuinePart, newAssetState(3, 0, 1, 15)),
+		newLineageEvent(message.EventSettled, 4, []receipt.State{forged}, forgedPart, newAssetState(5, 0, 1, 1)),
+		newLineageEvent(message.EventSettled, 5, []receipt.State{genuinePart, forgedPart}, merged),
+	}, merged, 0, 1, 2, 3, 4)
+}
+
+func expectSeparateExports(t *testing.T, destination label.LedgerID) {
+	var events []Event
+	for index, quantity := range []uint64{25, 2} {
+		inputs := []receipt.State{newAssetState(1, 1, 1, quantity)}
+		export := newLineageEvent(message.EventExported, 0, inputs)
+		settlement := newLineageEvent(message.EventSettled, 0, inputs, newAssetState(1, 2, 1, quantity))
+		export.Details.Ledger, settlement.Ledger, settlement.Details.Inputs[0].SourceHeight = destination, destination, uint64(3*index+1)
+		events = append(events, newLineageEvent(message.EventSettled, 0, nil, inputs...), export, settlement)
+	}
+	expectLineage(t, events, newAssetState(1, 2, 1, 25), 0, 1, 2)
+}
+
+func TestHistorySeparatesLocalExportsWithoutOrderIDs(t *testing.T) { expectSeparateExports(t, 0) }
+
+func TestHistorySeparatesExportsToOneLedgerWithoutOrderIDs(t *testing.T) {
+	knownbug.ExpectFailure(t, `has events \[0 1 2 4\], expected \[0 1 2\]`, func(t *testing.T) { expectSeparateExports(t, 3) })
+}

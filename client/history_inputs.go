@@ -19,7 +19,49 @@ const maxFilteredCandidates = 64
 // orderInput identifies an input in the export and in the outcome of one order.
 type orderInput struct {
 	orderID receipt.OrderID
+	// settledAt and exportHeight separate settlements whose orderID the replicas withhold, as they do from participants.
+	settledAt    label.Set
+	exportHeight uint64
 	listing.HeldVersion
+}
+
+func newSettledInput(orderID receipt.OrderID, destination label.LedgerID, held listing.HeldVersion, exportHeight uint64) orderInput {
+	if orderID != (receipt.OrderID{}) {
+		return orderInput{orderID: orderID, HeldVersion: held}
+	}
+	if destination != held.Controller {
+		exportHeight = 0 // Any later header may have proved the export to another ledger.
+	}
+	return orderInput{settledAt: label.NewSet(destination), exportHeight: exportHeight, HeldVersion: held}
+}
+
+// eventInput identifies an input of one event by the address of its first output, which copies of the event share.
+type eventInput struct {
+	firstOutput *message.ReceiptView
+	listing.HeldVersion
+}
+
+// assetSets holds one state per key and asset. An empty list matches every asset.
+type assetSets[Key comparable] map[Key][]*receipt.State
+
+// addAssets makes key match every asset if states is empty, or if the set exceeds maxFilteredCandidates.
+func (s assetSets[Key]) addAssets(key Key, states []*receipt.State) {
+	for _, state := range states {
+		if !s.hasAsset(key, state) {
+			s[key] = append(s[key], state)
+		}
+		if len(s[key]) == 0 || len(s[key]) > maxFilteredCandidates {
+			break
+		}
+	}
+	if len(states) == 0 || len(s[key]) > maxFilteredCandidates {
+		s[key] = nil
+	}
+}
+
+func (s assetSets[Key]) hasAsset(key Key, state *receipt.State) bool {
+	assets, found := s[key]
+	return found && (len(assets) == 0 || slices.ContainsFunc(assets, state.HasSameAsset))
 }
 
 // assetTotal is a sum of states of one kind.
@@ -59,28 +101,29 @@ func (t assetTotal) buildState(id receipt.ID) *receipt.State {
 	return state
 }
 
-// indexInputs fills l.inputs, and reports whether an input has another asset than the states of its ID.
+// indexInputs fills l.eventInputs and l.orderInputs, and reports whether an input has another asset than the states of its ID.
 func (l *lineage) indexInputs(events []Event) (hasForgery bool) {
 	for index := range events {
 		event := &events[index].Details
 		inputs := listing.AppendConsumedVersions(nil, events[index].Ledger, event)
 		if event.Kind == message.EventRestored {
 			for inputIndex, input := range inputs {
-				l.addInput(orderInput{event.ID, input}, &event.Receipts[inputIndex].State)
+				l.addInput(event, orderInput{orderID: event.ID, HeldVersion: input}, &event.Receipts[inputIndex].State)
 			}
 		} else if event.Kind == message.EventSettled && len(event.Receipts) > 0 {
 			for inputIndex, candidates := range l.resolveInputs(inputs, sumAssets(event.Receipts)) {
 				known := l.variants[inputs[inputIndex].ID]
 				hasForgery = hasForgery || len(known) > 0 && !known[0].HasSameAsset(candidates[0])
-				l.addInput(orderInput{event.ID, inputs[inputIndex]}, candidates...)
+				l.addInput(event, newSettledInput(event.ID, events[index].Ledger, inputs[inputIndex], event.Inputs[inputIndex].SourceHeight), candidates...)
 			}
 		}
 	}
 	return hasForgery
 }
 
-func (l *lineage) addInput(input orderInput, candidates ...*receipt.State) {
-	l.inputs[input] = candidates
+func (l *lineage) addInput(event *message.Event, input orderInput, candidates ...*receipt.State) {
+	l.eventInputs[eventInput{&event.Receipts[0], input.HeldVersion}] = candidates
+	l.orderInputs.addAssets(input, candidates)
 	if known := l.withoutOpenExport[input.HeldVersion]; len(candidates) == 1 && len(known) < maxFilteredCandidates {
 		l.withoutOpenExport[input.HeldVersion] = append(known, candidates[0])
 	}
@@ -113,19 +156,33 @@ func (l *lineage) resolveInputs(inputs []listing.HeldVersion, total assetTotal) 
 
 // listCandidates returns the states that event may mean by held, or none if those are pruned.
 func (l *lineage) listCandidates(event *Event, held listing.HeldVersion) []*receipt.State {
-	consumed, hasOutcome := l.inputs[orderInput{event.Details.ID, held}]
-	produced, isExport := l.produced[held], event.Details.Kind == message.EventExported
-	if hasOutcome && (!isExport || len(produced) == 0) {
+	if event.Details.Kind == message.EventExported {
+		return l.listExportCandidates(&event.Details, event.Height, held)
+	}
+	if outputs := event.Details.Receipts; len(outputs) > 0 {
+		if consumed, found := l.eventInputs[eventInput{&outputs[0], held}]; found {
+			return consumed
+		}
+	}
+	return l.produced[held]
+}
+
+func (l *lineage) listExportCandidates(export *message.Event, height uint64, held listing.HeldVersion) []*receipt.State {
+	settled, restored := newSettledInput(export.ID, export.Ledger, held, height), orderInput{orderID: export.ID, HeldVersion: held}
+	consumed, hasOutcome := l.orderInputs[settled]
+	hasOutcome = hasOutcome && export.ID != receipt.OrderID{} // Without an ID, the outcome may be another order's.
+	produced := l.produced[held]
+	if hasOutcome && len(produced) == 0 {
 		return consumed
 	}
-	if !isExport || len(produced) > maxFilteredCandidates {
+	if len(produced) > maxFilteredCandidates {
 		return produced
 	}
 	candidates := slices.DeleteFunc(slices.Clone(produced), func(state *receipt.State) bool {
-		if hasOutcome {
-			return !slices.ContainsFunc(consumed, state.HasSameAsset)
+		if l.orderInputs.hasAsset(settled, state) || l.orderInputs.hasAsset(restored, state) {
+			return false
 		}
-		return slices.ContainsFunc(l.withoutOpenExport[held], state.HasSameAsset)
+		return hasOutcome || slices.ContainsFunc(l.withoutOpenExport[held], state.HasSameAsset)
 	})
 	if len(candidates) == 0 {
 		return produced // A dishonest destination's outputs must not hide the source's export.
