@@ -4,6 +4,7 @@
 
 **Cause.** If a receipt returns to its first holder, the first line's seller counted as that holder, even if the line named another trade's output.
 
-**Fix.** Such a line is skipped in that choice. **Cost.** None.
+**Fix.** A seller with only such lines is skipped in that choice. The first version skipped each such line, and an independent test found that
+it then ignored the first line's seller in 9 of 70 valid files. **Cost.** None.
 
-**Test.** `TestShuffledRoundTripFollowsItsNamedOutputs`.
+**Test.** `TestShuffledRoundTripFollowsItsNamedOutputs`, `TestRoundTripStartsWithTheSellerOfItsFirstLine`.

@@ -57,8 +57,14 @@ func (c *chain) findFirstHolder() ownerIndex {
 		}
 		queue, isVisited[owner] = append(queue, sellers...), true
 	}
-	// A use that names the output of another trade of this receipt cannot be the first.
-	firstIndex := slices.IndexFunc(c.uses, func(use *input) bool { return use.producer == nil || !use.producer.keepsIDs() })
+	// A seller whose uses all name the output of another trade of this receipt cannot be the first.
+	canBeFirst := map[ownerIndex]bool{}
+	for _, use := range c.uses {
+		if use.producer == nil || !use.producer.keepsIDs() {
+			canBeFirst[use.seller] = true
+		}
+	}
+	firstIndex := slices.IndexFunc(c.uses, func(use *input) bool { return canBeFirst[use.seller] })
 	return cmp.Or(holder, c.uses[max(firstIndex, 0)].seller)
 }
 

@@ -97,3 +97,13 @@ func TestShuffledRoundTripFollowsItsNamedOutputs(t *testing.T) {
 		}
 	}
 }
+
+func TestRoundTripStartsWithTheSellerOfItsFirstLine(t *testing.T) {
+	trades, err := readTrades(header + "T3,transfer,T2#1,a,c\nT4,transfer,$X,c,a\nT1,transfer,$X,a,b\nT2,transfer,T1#1,b,a\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if firstID := listChain(trades)[0].ID; firstID != "T1" {
+		t.Errorf("first trade is %s, expected T1", firstID)
+	}
+}
