@@ -12,8 +12,6 @@
 - **Found by** reading that fix, and shown in the simulator.
 - **Symptom.** It put all old batches in front of each new one. Its ledger's deliveries were then dropped, and a transfer expired.
 - **Cause.** Honest leaders logged a delivery as they had received it.
-- **Fix.** A receiver removes the batches and links that it already has: when it queues a delivery, and again within a block. The certificate still covers the rest, so earlier
-  releases accept it. Fork detection loses nothing, since a dishonest ledger could have sent the shorter delivery itself.
-- **Cost.** Such a delivery is encoded again.
-- **Not removed.** A liar can still send a backlog one batch at a time, each with its own proof.
-- **Tests.** `TestLyingReplicaCannotExhaustItsLedgersQuota`, `TestPaddedDeliveriesAreTrimmed`, `TestTrimmedDeliveryKeepsItsNewLinks`.
+- **Failed attempt.** Commit `356a643` removed the batches and links that the receiver already had. The script of [B44](b044-fork-ends-feeds.md) then no longer got a
+  forked ledger marked, in nine of nine runs, and did again with only that removal disabled. A delivery at known sequence numbers can be the only evidence of a fork. That is worse, so the commit was reverted.
+- **Open.** `TestLyingReplicaCannotExhaustItsLedgersQuota` is expected to fail.

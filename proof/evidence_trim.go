@@ -20,7 +20,7 @@ func EncodeAccusation(accusation Accusation) []byte {
 		trimmed.EpochChains[index] = trimEpochChain(trimmed.EpochChains[index], &certified.Header)
 	}
 	if trimmed.Kind == EvidenceFork {
-		trimmed.Fork.Links = trimmed.Fork.Links.TrimBelow(&trimmed.Fork.High.Header, trimmed.Fork.Low.Header.Height)
+		trimmed.Fork.trimLinks()
 	}
 	return trimmed.AppendTo(nil)
 }
@@ -51,4 +51,19 @@ func trimEpochChain(chain []byte, header *Header) (trimmed []byte) {
 		}
 	}
 	return trimmed
+}
+
+// trimLinks removes the links below the height of f.Low.
+func (f *Fork) trimLinks() {
+	high := &f.High.Header
+	baseHeight := f.Links.BaseHeight(high)
+	if f.Low.Header.Height <= baseHeight {
+		return
+	}
+	unusedCount := f.Low.Header.Height - baseHeight
+	if unusedCount >= uint64(len(f.Links.Bodies)) {
+		f.Links = Links{}
+		return
+	}
+	f.Links = Links{Base: f.Links.AppendHashes(nil, high)[unusedCount], Bodies: f.Links.Bodies[unusedCount:]}
 }

@@ -35,18 +35,6 @@ func (l *Links) AppendHashes(hashes []Hash, header *Header) []Hash {
 	return hashes
 }
 
-// TrimBelow returns l without the links below baseHeight. The result aliases l.
-func (l *Links) TrimBelow(header *Header, baseHeight uint64) Links {
-	if baseHeight <= l.BaseHeight(header) {
-		return *l
-	}
-	unusedCount := baseHeight - l.BaseHeight(header)
-	if unusedCount >= uint64(len(l.Bodies)) {
-		return Links{}
-	}
-	return Links{Base: l.AppendHashes(nil, header)[unusedCount], Bodies: l.Bodies[unusedCount:]}
-}
-
 // Verify checks that l ends at the parent of header.
 func (l *Links) Verify(header *Header) error {
 	var storage [16]Hash

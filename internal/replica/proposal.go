@@ -59,8 +59,9 @@ func (r *Replica) buildPayload() ([]byte, *execution.Inputs) {
 	maxBytes := r.core.CongestionWindow()
 	requests, requestBytes := r.pool.SelectRequests(maxBytes)
 	deliveries := r.endpoint.SelectDeliveries(min(maxBytes-requestBytes, blockdata.MaxDeliveryBytes))
-	deliveries = r.endpoint.TrimDeliveries(r.backpressure.LimitDeliveries(r.endpoint, deliveries))
-	inputs := &execution.Inputs{Requests: requests, Deliveries: deliveries, RulesVersion: r.upgrader.SelectRulesVersion()}
+	inputs := &execution.Inputs{
+		Requests: requests, Deliveries: r.backpressure.LimitDeliveries(r.endpoint, deliveries), RulesVersion: r.upgrader.SelectRulesVersion(),
+	}
 	payload := inputs.EncodePayload()
 	isFull := len(requests) < r.pool.SelectableCount() || len(payload) > min(blockdata.MaxDeliveryBytes*7/8, maxBytes/2) || r.ledgerTimer <= r.engine.CommittedTime()
 	r.pacer.RecordProposal(r.loop.Now(), isFull)

@@ -9,14 +9,22 @@ import (
 // MeasureNewMessages returns, for each of the deliveries of the next block, the
 // bytes of its messages that no earlier delivery has.
 func (e *Endpoint) MeasureNewMessages(deliveries []*proof.Delivery) []int {
-	sizes := make([]int, len(deliveries))
-	e.forEachDelivery(deliveries, func(index int, peer *peerState) {
-		for _, batch := range peer.findNewBatches(deliveries[index]) {
+	sizes, peers := make([]int, len(deliveries)), map[label.LedgerID]peerState{}
+	for index, delivery := range deliveries {
+		if !e.config.State.isAddressedHere(delivery) {
+			continue
+		}
+		peer, found := peers[delivery.Sender()]
+		if !found {
+			peer = *e.getPeer(delivery.Sender())
+		}
+		for _, batch := range peer.advancePositions(delivery) {
 			for _, encoded := range batch.Messages {
 				sizes[index] += len(encoded)
 			}
 		}
-	})
+		peers[delivery.Sender()] = peer
+	}
 	return sizes
 }
 

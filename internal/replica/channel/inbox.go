@@ -160,7 +160,6 @@ func (e *Endpoint) queueDelivery(now clock.Instant, from proof.ReplicaID, delive
 	if isReady(peer, delivery, e.queues[id].hasNewBatches(peer)) {
 		added.readySince, e.pendingSince = now, min(e.pendingSince, now)
 	}
-	added.Delivery = peer.trimDelivery(delivery)
 	dropCount := e.queues[id].insertEntry(added, 2*e.options.WindowBytes+queuedProofBytes)
 	if dropCount > 0 {
 		e.Counters.DeliveriesRejected += uint64(dropCount)
