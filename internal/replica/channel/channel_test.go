@@ -147,6 +147,7 @@ func TestForgedDeliveriesDisplaceNothing(t *testing.T) {
 			t.Fatal(err)
 		}
 		forged.to.Index = 1
+		clear(network.ledgers[1].endpoints[1].penalties) // The follower must verify each one.
 		if !errors.Is(network.deliverPacket(forged), proof.ErrInvalidProof) {
 			t.Fatal("a follower accepted a forged delivery")
 		}

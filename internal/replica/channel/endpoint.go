@@ -29,7 +29,7 @@ type Config struct {
 type Counters struct {
 	// DeliveriesSent includes AcknowledgementsSent, which have no batch, and Retransmissions.
 	DeliveriesSent, AcknowledgementsSent, Retransmissions uint64
-	// DeliveriesRejected were malformed, misaddressed, invalid or over a queue limit.
+	// DeliveriesRejected were malformed, misaddressed, invalid, over a queue limit or from a penalized replica.
 	DuplicatesReceived, DeliveriesRejected uint64
 }
 
@@ -63,6 +63,8 @@ type Endpoint struct {
 
 	queues       []queue
 	pendingSince clock.Instant
+	// penalties holds the time until which each replica's deliveries are dropped.
+	penalties map[proof.ReplicaID]clock.TokenBucket
 	// keyringRevision is as of the last view change.
 	keyringRevision uint64
 	// isForwardDue is set if a commit has moved the window of forwarded deliveries.
@@ -75,7 +77,10 @@ type Endpoint struct {
 // NewEndpoint returns the Endpoint of a ledger at genesis. After a restart,
 // HandleCommit brings it to the last committed block.
 func NewEndpoint(config Config) *Endpoint {
-	return &Endpoint{config: config, options: config.State.options, nextDue: clock.Never, pendingSince: clock.Never, maxForwardBytes: forwardWindowBytes}
+	return &Endpoint{
+		config: config, options: config.State.options, nextDue: clock.Never, pendingSince: clock.Never, maxForwardBytes: forwardWindowBytes,
+		penalties: map[proof.ReplicaID]clock.TokenBucket{},
+	}
 }
 
 func (e *Endpoint) getPeer(id label.LedgerID) *peerState {

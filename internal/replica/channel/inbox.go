@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/label"
@@ -30,6 +31,8 @@ var ErrMisaddressed = errors.New("misaddressed delivery")
 // entry is a received delivery that no committed block has made obsolete.
 type entry struct {
 	*proof.Delivery
+	from       proof.ReplicaID
+	receivedAt clock.Instant
 	// source indexes queue.usage.
 	source                int
 	isVerified, isInvalid bool
@@ -53,11 +56,14 @@ type queue struct {
 // measureDelivery returns the memory of a decoded delivery. An empty message takes one byte to encode.
 func measureDelivery(delivery *proof.Delivery) int {
 	const sliceHeaderBytes = 24
-	size := len(delivery.Encoded)
+	return len(delivery.Encoded) + sliceHeaderBytes*countMessages(delivery)
+}
+
+func countMessages(delivery *proof.Delivery) (count int) {
 	for index := range delivery.Batches {
-		size += sliceHeaderBytes * len(delivery.Batches[index].Messages)
+		count += len(delivery.Batches[index].Messages)
 	}
-	return size
+	return count
 }
 
 func (q *queue) addUsage(e *entry, sign int) {
@@ -110,7 +116,7 @@ func (e *Endpoint) isLeader() bool { return proof.LeaderIndex(e.view) == e.confi
 // the sender or of this ledger. A follower verifies it and forwards it to the
 // leader. An error only explains why the delivery was dropped.
 func (e *Endpoint) HandleDelivery(now clock.Instant, from proof.ReplicaID, encoded []byte) error {
-	delivery, err := proof.ParseDelivery(encoded)
+	delivery, err := e.parseDelivery(now, from, encoded)
 	if err == nil {
 		err = e.queueDelivery(now, from, delivery)
 	}
@@ -120,13 +126,26 @@ func (e *Endpoint) HandleDelivery(now clock.Instant, from proof.ReplicaID, encod
 	return err
 }
 
+func (e *Endpoint) parseDelivery(now clock.Instant, from proof.ReplicaID, encoded []byte) (*proof.Delivery, error) {
+	if penalty, found := e.penalties[from]; found && !penalty.IsAvailable(now) {
+		return nil, errPenalized
+	}
+	delivery, err := proof.ParseDelivery(encoded)
+	if err == nil && measureDelivery(delivery) > maxDecodedDeliveryBytes {
+		err = fmt.Errorf("the delivery of replica %s decodes to %d bytes, limit is %d", from, measureDelivery(delivery), maxDecodedDeliveryBytes)
+	}
+	if err != nil {
+		e.addPenalty(now, from, time.Duration(len(encoded))*maxParseByteCost)
+		return nil, err
+	}
+	e.maybePenalizeSmallMessages(now, from, delivery)
+	return delivery, nil
+}
+
 func (e *Endpoint) queueDelivery(now clock.Instant, from proof.ReplicaID, delivery *proof.Delivery) error {
 	id, isForwarded := delivery.Sender(), from.Ledger == e.config.ID.Ledger
 	if !e.config.State.isAddressedHere(delivery) || (from.Ledger != id && !isForwarded) {
 		return fmt.Errorf("%w: replica %s sent a delivery from ledger %d to ledger %d", ErrMisaddressed, from, id, delivery.Receiver)
-	}
-	if size := measureDelivery(delivery); size > maxDecodedDeliveryBytes {
-		return fmt.Errorf("the delivery of replica %s decodes to %d bytes, limit is %d", from, size, maxDecodedDeliveryBytes)
 	}
 	peer := e.getPeer(id)
 	if len(delivery.Batches) > 0 && delivery.EndSequence() <= peer.receivedCount {
@@ -142,16 +161,20 @@ func (e *Endpoint) queueDelivery(now clock.Instant, from proof.ReplicaID, delive
 	for len(e.queues) <= int(id) {
 		e.queues = append(e.queues, queue{})
 	}
-	added := &entry{Delivery: delivery, source: int(from.Index), readySince: clock.Never}
+	added := &entry{Delivery: delivery, from: from, receivedAt: now, source: int(from.Index), readySince: clock.Never}
 	if isForwarded {
 		added.source += proof.ReplicaCount
 	}
-	if !e.isLeader() {
-		// A follower times its entries, so a forged one must not start a view change.
+	// A follower times its entries, so a forged one must not start a view change.
+	// The leader verifies later, unless trimDelivery would hash batches now.
+	if !e.isLeader() || len(delivery.Batches) > 0 && delivery.FirstSequence < peer.receivedCount {
 		err := e.verifyEach([]*proof.Delivery{delivery})[0]
 		if err != nil {
+			e.maybePenalizeFailure(added, err)
 			return err
 		}
+	}
+	if !e.isLeader() {
 		added.isVerified = true
 		if !isForwarded && len(delivery.Batches) > 0 {
 			e.queues[id].directSenders |= 1 << from.Index

@@ -39,6 +39,7 @@ func (e *Endpoint) verifyEntries(entries []*entry) bool {
 		entries[index].isVerified, entries[index].isInvalid = err == nil, err != nil
 		if err != nil {
 			e.Counters.DeliveriesRejected++
+			e.maybePenalizeFailure(entries[index], err)
 			allValid = false
 		}
 	}
@@ -85,13 +86,24 @@ func (e *Endpoint) verifyEach(deliveries []*proof.Delivery) []error {
 	return errs
 }
 
+// verifyBatch hashes only the messages of deliveries with a valid certificate.
 func verifyBatch(keyring *proof.Keyring, deliveries []*proof.Delivery, errs []error) {
-	items := make([]signing.Item, 0, len(deliveries)*proof.QuorumSize)
-	proof.VerifyInclusions(deliveries, errs)
+	verifyCertificates(keyring, deliveries, errs)
+	if !slices.ContainsFunc(errs, func(err error) bool { return err != nil }) {
+		proof.VerifyInclusions(deliveries, errs)
+		return
+	}
 	for index, delivery := range deliveries {
 		if errs[index] == nil {
-			items, errs[index] = keyring.AppendCertificateItems(items, &delivery.Certified)
+			errs[index] = delivery.VerifyInclusion()
 		}
+	}
+}
+
+func verifyCertificates(keyring *proof.Keyring, deliveries []*proof.Delivery, errs []error) {
+	items := make([]signing.Item, 0, len(deliveries)*proof.QuorumSize)
+	for index, delivery := range deliveries {
+		items, errs[index] = keyring.AppendCertificateItems(items, &delivery.Certified)
 	}
 	valid := make([]bool, len(items))
 	keyring.Verifier().VerifyBatch(items, valid)
