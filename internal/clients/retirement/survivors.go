@@ -107,14 +107,16 @@ func (s *survivorSearch) queryJSON(ctx context.Context, timeout time.Duration, k
 func (s *survivorSearch) readArchive(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, survivorSearchTimeout)
 	defer cancel()
-	var firstHeight, lastHeight uint64
+	var firstHeight uint64
 	err := s.queryJSON(ctx, optionalCallTimeout, reclaim.QueryFirstHeight, nil, &firstHeight)
 	if err != nil {
 		return err
 	}
 	s.hasAnswered, firstHeight = true, max(firstHeight, 1)
-	err = s.queryJSON(ctx, callTimeout, api.QueryHeight, nil, &lastHeight)
-	query := reclaim.RecordsQuery{Heights: reclaim.Heights{Through: lastHeight}, Retired: s.retired.Subtract(label.NewSet(s.replica.Ledger))}
+	// A replica that has restarted without a quorum rejects api.QueryHeight.
+	var status api.StatusResult
+	err = s.queryJSON(ctx, callTimeout, api.QueryStatus, nil, &status)
+	query := reclaim.RecordsQuery{Heights: reclaim.Heights{Through: status.Height}, Retired: s.retired.Subtract(label.NewSet(s.replica.Ledger))}
 	for err == nil && query.Through >= firstHeight {
 		query.After = query.Through - min(query.Through-firstHeight+1, reclaim.MaxPageBlocks)
 		query.Through, err = s.readPage(ctx, query)

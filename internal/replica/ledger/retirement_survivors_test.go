@@ -14,16 +14,22 @@ import (
 )
 
 // unprovenSurvivor is the only running replica of ledger C. It has the records, but no certificates.
-type unprovenSurvivor struct{ *authorityNetwork }
+// Since its restart it lacks a quorum, so it serves no state.
+type unprovenSurvivor struct {
+	*authorityNetwork
+	proofQueryCount int
+}
 
-func (s unprovenSurvivor) QueryReplica(ctx context.Context, replica proof.ReplicaID, kind string, body []byte) ([]byte, error) {
+func (s *unprovenSurvivor) QueryReplica(ctx context.Context, replica proof.ReplicaID, kind string, body []byte) ([]byte, error) {
 	switch {
-	case replica != proof.ReplicaID{Ledger: ledgerC}:
+	case replica != proof.ReplicaID{Ledger: ledgerC} || kind == api.QueryHeight:
 		return nil, client.ErrUnavailable
 	case kind == reclaim.QueryRecords:
 		return s.QueryMatching(ctx, ledgerC, kind, body)
+	case kind == reclaim.QueryProof:
+		s.proofQueryCount++
 	}
-	return json.Marshal(map[string]any{reclaim.QueryFirstHeight: 1, api.QueryHeight: s.nodes[ledgerC].height, reclaim.QueryProof: reclaim.Proof{}}[kind])
+	return json.Marshal(map[string]any{reclaim.QueryFirstHeight: 1, api.QueryStatus: api.StatusResult{Height: s.nodes[ledgerC].height}, reclaim.QueryProof: reclaim.Proof{}}[kind])
 }
 
 func TestRetirementRelaysNoUnprovenExportOfASurvivor(t *testing.T) {
@@ -35,9 +41,13 @@ func TestRetirementRelaysNoUnprovenExportOfASurvivor(t *testing.T) {
 	c.requireNoError(config.Keyring.AddRetirement(proof.NewRetirement(authority, networkID, ledgerF, "test").AppendTo(nil)))
 	delete(c.honest, ledgerF)
 	delete(c.honest, ledgerC)
-	config.Survivors = unprovenSurvivor{c.authorityNetwork}
+	survivor := &unprovenSurvivor{authorityNetwork: c.authorityNetwork}
+	config.Survivors = survivor
 	if _, err := retirement.RetireLedger(t.Context(), config, signed); !errors.Is(err, retirement.ErrIncompleteSurvivor) {
 		t.Fatalf("error is %v, expected %v", err, retirement.ErrIncompleteSurvivor)
+	}
+	if survivor.proofQueryCount == 0 {
+		t.Fatal("proofQueryCount is 0, expected a search of the survivor's archive")
 	}
 	config.IsForced = true
 	_, err := retirement.RetireLedger(t.Context(), config, signed)
