@@ -15,6 +15,8 @@ const (
 	sourceSearchDelay = time.Second
 	// sourceProofTimeout is how long a source that has shed an expired request has to prove that it never exported it.
 	sourceProofTimeout = 5 * time.Second
+	// prunedSourceTimeout replaces it if no quorum of the source can give that proof. Its other replicas may still find a rejection.
+	prunedSourceTimeout = sourceSearchDelay + lastArchiveTimeout
 	// lastArchiveTimeout is how long the last replica has to find an outcome that the others have lost.
 	// It has maxBroadcastDelay if the only replica that claims the loss could be lying.
 	lastArchiveTimeout = time.Second
@@ -105,6 +107,10 @@ func (m *Machine) HandleNotFound(replica uint8, response *api.NotFound) {
 		t.pruned.Add(replica)
 	default:
 		t.accepted.Add(replica) // This source has nothing to add to the decider's answer.
+		t.uncovered.Add(replica)
+	}
+	if t.isOnlySource && t.uncovered.HasHonestReplica() {
+		t.isSourcePruned.Store(true)
 	}
 	isShed := t.isShed.Load()
 	switch {

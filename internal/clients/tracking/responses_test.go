@@ -24,3 +24,23 @@ func TestLateWatchWaitsForRejectionOfOnlySource(t *testing.T) {
 		t.Errorf("results are %v, expected Expired", host.results)
 	}
 }
+
+func TestLateWatchEndsEarlyIfTheOnlySourceIsPruned(t *testing.T) {
+	for prunedCount, expected := range map[uint8][]Result{1: nil, 2: {Expired}, 4: {Expired}} {
+		source, destination := newFakeHost(t, sourceLedger, 0, 0), newFakeHost(t, destinationLedger, 0, 0)
+		operation := &Operation{Context: t.Context(), ExpiresAt: startTime - time.Minute}
+		for _, host := range []*fakeHost{source, destination} {
+			host.AddOperation(1, operation, label.NewSet(sourceLedger), destinationLedger)
+		}
+		const callTimeout = 3 * time.Second
+		source.runFor(callTimeout, func(m *Machine, entry sentEntry) {
+			if entry.replica < prunedCount {
+				m.HandleNotFound(entry.replica, &api.NotFound{Tag: entry.tag})
+			}
+		})
+		destination.runFor(callTimeout, expireEntry)
+		if results := slices.Concat(source.results, destination.results); !slices.Equal(results, expected) {
+			t.Errorf("results with %d pruned replicas are %v, expected %v", prunedCount, results, expected)
+		}
+	}
+}

@@ -43,10 +43,12 @@ func (m *Machine) advanceTracker(t *tracker) {
 	case t.Context.Err() != nil:
 		m.maybeCancelWatch(t)
 		m.endTracker(t, Canceled)
+	case t.isExpired():
+		if m.now >= t.retryAt || t.isSourcePruned.Load() && m.now >= t.retryAt-sourceProofTimeout+prunedSourceTimeout {
+			m.endTracker(t, Expired)
+		}
 	case m.now < t.retryAt:
 		t.idleUntil = t.retryAt
-	case t.isExpired():
-		m.endTracker(t, Expired)
 	case t.isPruned():
 		m.endTracker(t, Pruned)
 	case t.accepted.HasHonestReplica():

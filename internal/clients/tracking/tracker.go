@@ -14,6 +14,8 @@ type Operation struct {
 	isCompleted atomic.Bool
 	// isShed is set if a replica of the only source has shed the request, and none has accepted it.
 	isShed atomic.Bool
+	// isSourcePruned is set once the only source has answered that its archive no longer covers the request.
+	isSourcePruned atomic.Bool
 
 	ID receipt.OrderID
 	// Encoded is the request, or nil if the operation only watches.
@@ -64,6 +66,7 @@ type tracker struct {
 	accepted  ReplicaSet // claim that this source has decided
 	expired   ReplicaSet // claim that the order expired without a record
 	pruned    ReplicaSet // claim that their archive no longer covers the order
+	uncovered ReplicaSet // claim that at the only source
 	invalid   ReplicaSet // claim a permanent error
 	skipped   ReplicaSet // have failed or timed out, and are asked last
 
