@@ -69,3 +69,13 @@ type InputVersion struct {
 	ID      receipt.ID `json:"id"`
 	Version uint64     `json:"version"`
 }
+
+// QueryExportProof takes an ExportProofQuery and returns an encoded proof.StatementProof, to any client.
+// With it, a destination proves that it has received a source's Export of an order.
+const QueryExportProof = "export-proof"
+
+// ExportProofQuery is the body of QueryExportProof.
+type ExportProofQuery struct {
+	OrderID receipt.OrderID `json:"order_id"`
+	Source  label.LedgerID  `json:"source"`
+}

@@ -230,13 +230,19 @@ func (n *fakeNetwork) addOutcomes(response *api.ResponseBatch, ledger label.Ledg
 			outcome.Path = append(outcome.Path, hash[:]...)
 		}
 	}
-	certified := proof.CertifiedHeader{Header: proof.Header{Network: n.client.Network(), Ledger: ledger, Height: height, EventsRoot: tree.Root()}}
-	for index := range uint8(proof.QuorumSize) {
-		signer := NewSigner(n.keys[proof.ReplicaID{Ledger: ledger, Index: index}])
-		certified.Certificate.AddSignature(index, signer.Sign(proof.VoteDigest(0, certified.Header.Hash())))
-	}
+	certified := n.certifyHeader(proof.Header{Ledger: ledger, Height: height, EventsRoot: tree.Root()})
 	response.Headers = append(response.Headers, &api.Header{Height: height, CertifiedHeader: certified.AppendTo(nil)})
 	response.Outcomes = append(response.Outcomes, outcomes...)
+}
+
+func (n *fakeNetwork) certifyHeader(header proof.Header) proof.CertifiedHeader {
+	header.Network = n.client.Network()
+	certified := proof.CertifiedHeader{Header: header}
+	for index := range uint8(proof.QuorumSize) {
+		signer := NewSigner(n.keys[proof.ReplicaID{Ledger: header.Ledger, Index: index}])
+		certified.Certificate.AddSignature(index, signer.Sign(proof.VoteDigest(0, header.Hash())))
+	}
+	return certified
 }
 
 // newView returns the receipt that sourceLedger issued, at version and controller.

@@ -3,13 +3,16 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -101,21 +104,42 @@ func (f *fallbackCheck) haveInputsLeftSource(ctx context.Context, source *sessio
 	if err != nil {
 		return isSkipped(ctx, source.ledger)
 	}
+	// An issuer that has exported an input and kept it too must not keep the sale at an honest destination Pending.
+	acceptsActive := sync.OnceValue(func() bool { return source.ledger == f.issuer.ledger && f.hasIssuerExported(ctx) })
 	for index, inputIndex := range indexes {
-		if f.contradictsSale(records[index], &inputs[inputIndex], f.event.Inputs[inputIndex].Version) {
+		if f.contradictsSale(records[index], &inputs[inputIndex], f.event.Inputs[inputIndex].Version, acceptsActive) {
 			return false
 		}
 	}
 	return true
 }
 
+// hasIssuerExported reports whether the destination proves that the issuer has certified an Export of the order.
+func (f *fallbackCheck) hasIssuerExported(ctx context.Context) bool {
+	c, query := f.issuer.client, api.ExportProofQuery{OrderID: f.issuer.order.id, Source: f.issuer.ledger}
+	return f.issuer.fetchKeys(ctx) && c.Query(ctx, f.destination.ledger, api.QueryExportProof, encodeQuery(query), func(answer []byte) error {
+		proven, err := proof.ParseStatementProof(answer)
+		if err != nil {
+			return err
+		}
+		export, err := message.ParseMessage(proven.Message)
+		if err != nil {
+			return err
+		}
+		if export.Kind == message.KindExport && proven.Author() == query.Source {
+			if id, err := export.Order.ComputeID(c.Network()); err == nil && id == query.OrderID {
+				return proven.Verify(c.keyring)
+			}
+		}
+		return fmt.Errorf("%w: message is not the Export of order %v from ledger %d", proof.ErrInvalidProof, query.OrderID, query.Source)
+	}) == nil
+}
+
 // contradictsSale takes a source's records of the ID of input. A forgery under that ID must not count.
-func (f *fallbackCheck) contradictsSale(records []Receipt, input *saleInput, inputVersion uint64) bool {
+func (f *fallbackCheck) contradictsSale(records []Receipt, input *saleInput, inputVersion uint64, acceptsActive func() bool) bool {
 	// On earlier releases every sale has a fallbackCheck, and polling all their sources would multiply the load.
 	// An issuer that has pruned the order has shown that it is decided, so the source only lags.
 	acceptsOutgoing := f.isDestinationOld && f.issuer.isOld.Load() || f.issuer.isPruned.Load()
-	// An issuer that has exported an input and kept it too must not keep the sale at an honest destination Pending.
-	acceptsActive := input.Source == f.issuer.ledger && !f.issuer.isPruned.Load()
 	returned := receipt.ReturnedDigest(input.transit)
 	return slices.ContainsFunc(records, func(record Receipt) bool {
 		if !record.Status.IsLive() {
@@ -123,6 +147,6 @@ func (f *fallbackCheck) contradictsSale(records []Receipt, input *saleInput, inp
 			return len(records) == 1 && record.Status == message.StatusMoved && record.State.Version == inputVersion+1
 		}
 		return record.State.Origin == receipt.Origin(returned[:]) ||
-			record.State.Digest() == input.Digest && (record.Status == message.StatusActive && !acceptsActive || record.Status == message.StatusOutgoing && !acceptsOutgoing)
+			record.State.Digest() == input.Digest && (record.Status == message.StatusActive && !acceptsActive() || record.Status == message.StatusOutgoing && !acceptsOutgoing)
 	})
 }

@@ -4,8 +4,10 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -131,5 +133,52 @@ func TestSaleRouteHasTheEarlierLedgersOfAReceiptThatReturns(t *testing.T) {
 		if route.earlierLedgers != label.NewSet(test.expected...) {
 			t.Errorf("%s: earlierLedgers is %v, expected %v", name, route.earlierLedgers, test.expected)
 		}
+	}
+}
+
+func TestSaleOfAnInputThatItsIssuerStillHoldsNeedsAProvenExport(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		author                                     label.LedgerID
+		isMissing, isUncertified, isOfAnotherOrder bool
+		expected                                   Status
+	}{
+		"proven":              {author: sourceLedger, expected: Saved},
+		"no proof":            {isMissing: true},
+		"invalid certificate": {author: sourceLedger, isUncertified: true},
+		"another order":       {author: sourceLedger, isOfAnotherOrder: true},
+		"another author":      {author: destinationLedger},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := startFakeNetwork(t)
+			request := (&saleScenario{isUnknown: true, isIssuerSource: true, buildSourceRecord: newLiveRecordBuilder(message.StatusActive)}).scriptSale(t, network)
+			export := message.Message{
+				Kind: message.KindExport, Order: receipt.PartialOrder{Order: request.Order},
+				States: request.InputStates, Labels: make([]label.Label, 1), Signatures: request.Signatures,
+			}
+			if test.isOfAnotherOrder {
+				export.Order.Header.Deadline++
+			}
+			proven := (&prooftest.Chain{Ledger: test.author}).ProveMessage(destinationLedger, export.AppendTo(nil))
+			proven.Certified = network.certifyHeader(proven.Certified.Header)
+			if test.isUncertified {
+				proven.Certified.Header.Height++
+			}
+			script := *network.script.Load()
+			script.query = func(_ proof.ReplicaID, query *api.Query) []byte {
+				if query.Kind != api.QueryExportProof || test.isMissing {
+					return nil
+				}
+				return proven.AppendTo(nil)
+			}
+			network.setScript(script)
+			timeout := pendingTimeout
+			if test.expected == Saved {
+				timeout = hangTimeout
+			}
+			outcome, err := network.client.Submit(newContext(t, timeout), request)
+			requireOutcome(t, outcome, err, test.expected, nil)
+		})
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -32,21 +31,4 @@ func TestParkedSaleAtAnOldDestinationIsPendingWhileItsIssuerIsDown(t *testing.T)
 	t.Parallel()
 	scenario := saleScenario{oldDestinationCount: 4, hasEarlierLedger: true, awaitsConfirm: true, failingQuery: api.QueryRegistrations, isIssuerUnready: true}
 	knownbug.ExpectFailure(t, "status is SAVED", func(t *testing.T) { scenario.requireStatus(t, hangTimeout) })
-}
-
-func TestWatchedSaleWithAFalseIssuerIsNotSaved(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "status is SAVED", func(t *testing.T) {
-		network := startFakeNetwork(t)
-		request := network.scriptReplies(t, destinationLedger, func(r reply) {
-			output := r.settled.Receipts[0]
-			output.State.Backing = receipt.Backing{{Issuer: destinationLedger, Quantity: receipt.Tonne}}
-			r.settled.Receipts = []message.ReceiptView{output}
-			r.certifyEvent(r.Ledger, r.settled)
-		})
-		request.InputStates = nil
-		if outcome, err := network.client.Watch(newContext(t, hangTimeout), request); outcome.Status == Saved {
-			t.Fatalf("status is %v with error %v, expected %v", outcome.Status, err, Pending)
-		}
-	})
 }

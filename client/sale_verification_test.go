@@ -282,11 +282,10 @@ func TestSaleAtAnOldDestinationIsPendingUntilItsIssuerHasIt(t *testing.T) {
 // In these scenarios no source has got a Return.
 func TestReturnedSaleIsNeverSaved(t *testing.T) {
 	for name, scenario := range map[string]saleScenario{
-		"issuer down":            {settlement: api.SettlementResult{IsReturned: true}, silentLedgers: []label.LedgerID{sourceLedger}},
-		"not sent to the issuer": {isUnknown: true, isIssuerSource: true, buildSourceRecord: newLiveRecordBuilder(message.StatusActive)},
-		"old issuer":             {isIssuerOld: true},
-		"pruned":                 {settlement: api.SettlementResult{IsPruned: true}},
-		"settled at the source":  {settlement: api.SettlementResult{IsReturned: true}, hasTombstone: true},
+		"issuer down":           {settlement: api.SettlementResult{IsReturned: true}, silentLedgers: []label.LedgerID{sourceLedger}},
+		"old issuer":            {isIssuerOld: true},
+		"pruned":                {settlement: api.SettlementResult{IsPruned: true}},
+		"settled at the source": {settlement: api.SettlementResult{IsReturned: true}, hasTombstone: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

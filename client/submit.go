@@ -52,11 +52,17 @@ func (c *Client) Watch(ctx context.Context, request *Request) (Outcome, error) {
 		return Outcome{OrderID: request.ID}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	sources, decider := request.getRoute()
-	return waitForResult(func(done func(Outcome, error)) {
+	outcome, err := waitForResult(func(done func(Outcome, error)) {
 		op := newOperation(ctx, request, done)
 		op.watchedOrder = &request.Order
 		c.startOperation(op, sources, decider)
 	})
+	if outcome.Status == Saved && request.InputStates == nil && hasSeveralOwners(&request.Order) {
+		if err := c.checkOutputsAtSources(ctx, request, outcome.Receipts); err != nil {
+			return Outcome{OrderID: outcome.OrderID, Reference: outcome.Reference}, err
+		}
+	}
+	return outcome, err
 }
 
 func (c *Client) startOperation(op *operation, sources label.Set, decider label.LedgerID) {

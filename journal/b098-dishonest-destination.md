@@ -47,13 +47,20 @@ A client that lacks the input states also rejects an output with another order's
 
 It costs one read per source, also for every sale of an issuer on an earlier release. A dishonest source can keep such a sale `PENDING` until it is declared faulty.
 
+**Third fix.** Both parts were found by review, and the lies are shown against scripted replicas only.
+
+- A destination could certify an order that had never left its issuer. The client accepted an input that is still `ACTIVE` there, because a dishonest issuer can export a receipt and keep it.
+  Now the destination must prove that issuer's `Export`, through the new query `export-proof`. Only sales with a liar send it. If the destination runs an earlier release or has pruned the proof, such an issuer keeps the sale `PENDING`
+  until it is declared faulty. Test: `TestSaleOfAnInputThatItsIssuerStillHoldsNeedsAProvenExport`.
+- A destination could show false issuers or quantities to a client that has only the order's ID. `Watch` and `GetOutcome` now fetch the input states from the sources' histories, match them with the signed order's digests, and derive the outputs.
+  That costs one history search per source, and up to 2 s. Test: `TestWatchedSaleWithAFalseIssuerIsNotSaved`.
+
 **Open.**
 
 - While the issuer cannot answer, the lie still works if the source is down, is the destination, was sent a settlement, or has since consumed the returned receipt or transferred it locally. If issuer and destination both run earlier releases, an `OUTGOING` input passes too.
   Waiting for the issuer was tried, and [made honest sales `PENDING`](new-saved-sale-becomes-pending.md).
-- A destination can certify an order that its source never received, if that source is the issuer. Rejecting that was tried: the issuer's answers are those of a dishonest issuer that has exported the receipt and kept it, whose buyer at an honest destination then stayed `PENDING`.
-  The destination's proof of the `Export` would tell them apart. No query gives it to participants, and none was built.
-- A client that has only the order's ID cannot check the outputs' backing, and so asks the issuers that the destination names. `TestWatchedSaleWithAFalseIssuerIsNotSaved` is expected to fail. No fix was attempted.
+- A client that lacks the input states still asks the issuers that the destination names if the source is the destination, is down, has pruned the input's arrival or takes over 2 s. So does `Submit` for a request without states.
+  Waiting would make honest sales `PENDING`. `TestWatchedSaleWithAFalseIssuerAndAPrunedSourceIsNotSaved` is expected to fail.
 - A destination that tells the sources of a `fast` order that it settled, and the issuer nothing yet, looks like an honest fast destination whose link to the issuer is cut. Its outputs are then shown as unconfirmed.
 
 **Tests.** `TestSaleIsSavedOnlyOnAnswersOfItsIssuerOrSource`, `TestSaleStaysSavedAfterItsOutputsAreSpent`, `TestIssuerDistinguishesOpenAndReturnedOrdersFromSettledOnes`.

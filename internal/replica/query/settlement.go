@@ -92,3 +92,14 @@ func (s *Service) handleConfirmedInputs(q request, parameters api.ConfirmedInput
 	}
 	return newJSONResponse(!slices.ContainsFunc(parameters.Inputs, isUnconfirmed)), nil
 }
+
+func (s *Service) handleExportProof(q request, parameters api.ExportProofQuery) (response, error) {
+	network := s.config.Keyring.Network()
+	return response{build: func() ([]byte, error) {
+		encoded, err := archive.ProveExport(q.meter, network, parameters.OrderID, parameters.Source)
+		if encoded == nil && err == nil {
+			return nil, newError(api.ErrorCode_NOT_FOUND, "the Export of order %v from ledger %d is not in the archive", parameters.OrderID, parameters.Source)
+		}
+		return encoded, attachCode(api.ErrorCode_UNAVAILABLE, err)
+	}}, nil
+}

@@ -59,6 +59,7 @@ var definitions = map[string]definition{
 	api.QueryRegistration:     {roleAny, costState, (*Service).handleRegistration},
 	api.QueryRegistrations:    {roleAny, costState, (*Service).handleRegistrations},
 	api.QuerySettlement:       {roleAny, costState | costArchive, decodeJSON((*Service).handleSettlement)},
+	api.QueryExportProof:      {roleAny, costArchive, decodeJSON((*Service).handleExportProof)},
 	api.QueryUnconfirmed:      {roleAny, costState, decodeJSON((*Service).handleUnconfirmed)},
 	api.QueryConfirmedInputs:  {roleAny, costState, decodeJSON((*Service).handleConfirmedInputs)},
 	api.QueryRequest:          {roleAny, costState | costArchive, (*Service).handleRequest},

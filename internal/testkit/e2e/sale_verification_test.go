@@ -66,7 +66,23 @@ func TestSaleStaysSavedAfterItsOutputsAreSpent(t *testing.T) {
 		outcome, err := buyer.sdk.GetOutcome(newContext(t), sale.ID)
 		requireNoError(t, err)
 		requireDeepEqual(t, fmt.Sprintf("status of the sale from %d", test.sources), outcome.Status, client.Saved)
+		if source := test.sources[0]; source != 1 {
+			buyer.requireExportProof(sale, source)
+		}
 	}
+}
+
+func (o owner) requireExportProof(order *client.Request, source label.LedgerID) {
+	o.t.Helper()
+	body, err := json.Marshal(api.ExportProofQuery{OrderID: order.ID, Source: source})
+	requireNoError(o.t, err)
+	var proven proof.StatementProof
+	requireNoError(o.t, o.sdk.Query(newContext(o.t), order.Order.Header.Destination, api.QueryExportProof, body, func(answer []byte) (err error) {
+		proven, err = proof.ParseStatementProof(answer)
+		return err
+	}))
+	requireNoError(o.t, proven.Verify(o.sdk.Keyring()))
+	requireDeepEqual(o.t, "author of the Export", proven.Author(), source)
 }
 
 func TestIssuerDistinguishesOpenAndReturnedOrdersFromSettledOnes(t *testing.T) {
