@@ -165,16 +165,13 @@ func (e *Endpoint) queueDelivery(now clock.Instant, from proof.ReplicaID, delive
 	if isForwarded {
 		added.source += proof.ReplicaCount
 	}
-	// A follower times its entries, so a forged one must not start a view change.
-	// The leader verifies later, unless trimDelivery would hash batches now.
-	if !e.isLeader() || len(delivery.Batches) > 0 && delivery.FirstSequence < peer.receivedCount {
+	if !e.isLeader() {
+		// A follower times its entries, so a forged one must not start a view change.
 		err := e.verifyEach([]*proof.Delivery{delivery})[0]
 		if err != nil {
 			e.maybePenalizeFailure(added, err)
 			return err
 		}
-	}
-	if !e.isLeader() {
 		added.isVerified = true
 		if !isForwarded && len(delivery.Batches) > 0 {
 			e.queues[id].directSenders |= 1 << from.Index

@@ -34,7 +34,7 @@ func TestInvalidDeliveriesAreRateLimitedPerReplica(t *testing.T) {
 	}{
 		{"follower", proof.ReplicaID{Index: 3}, 1, 1, 4, 16},
 		{"leader", proof.ReplicaID{Index: 3}, 0, 1, 4, 16},
-		{"leader trims", proof.ReplicaID{Index: 3}, 0, 0, 1, 16},
+		{"received batch", proof.ReplicaID{Index: 3}, 0, 0, 1, 16},
 		{"forwarded", proof.ReplicaID{Ledger: 1, Index: 3}, 0, 1, 4, 0},
 		{"never selected", proof.ReplicaID{Index: 3}, 0, 9, 4, 0},
 	} {
