@@ -132,9 +132,8 @@ func selectReplicas(isMatch func(replicaIndex uint8) bool) (selected tracking.Re
 type undeliveredSale struct {
 	result    outcomeResult
 	startedAt time.Duration
-	// sentCounts holds the first answer that covers the settling block, of each destination replica in reporting.
-	sentCounts [proof.ReplicaCount][]uint64
-	reporting  tracking.ReplicaSet
+	// reporting holds the destination's replicas whose answer covers the settling block.
+	reporting tracking.ReplicaSet
 	// acceptsSources means that the sources can replace the issuers.
 	acceptsSources bool
 	// mayHaveUnconfirmedInput means that a source has failed to show that the route's earlier ledgers are irrelevant.
@@ -175,8 +174,7 @@ func (s *undeliveredSale) startChecks(c *Client, reports *channelReports, downLe
 	result, header := &s.result, &s.result.outcome.certified.Header
 	destination, route := &reports[header.Ledger], &s.result.route
 	for index := range uint8(proof.ReplicaCount) {
-		if report := &destination[index].result; !s.reporting.Contains(index) && report.Height >= header.Height {
-			s.sentCounts[index] = report.SentCounts
+		if destination[index].result.Height >= header.Height {
 			s.reporting.Add(index)
 		}
 	}
@@ -223,14 +221,12 @@ func (s *undeliveredSale) runsEarlierRelease(reports *channelReports, ledger lab
 	return selectReplicas(func(index uint8) bool { return reports[ledger][index].rejectedAt > s.startedAt }).HasHonestReplica()
 }
 
-// isDelivered reports whether the channel positions show that issuer has the destination's messages up to the settling block.
+// isDelivered reports whether the destination has issuer's acknowledgement of its messages up to the settling block.
+// The issuer's own answer does not suffice: a later call could not repeat it during the issuer's outage.
 func (s *undeliveredSale) isDelivered(reports *channelReports, issuer label.LedgerID) bool {
 	header := &s.result.outcome.certified.Header
 	return selectReplicas(func(senderIndex uint8) bool {
-		return getPeerValue(reports[header.Ledger][senderIndex].result.AcknowledgedHeights, issuer) >= header.Height ||
-			s.reporting.Contains(senderIndex) && selectReplicas(func(index uint8) bool {
-				return getPeerValue(reports[issuer][index].result.AppliedCounts, header.Ledger) >= getPeerValue(s.sentCounts[senderIndex], issuer)
-			}).HasHonestReplica()
+		return getPeerValue(reports[header.Ledger][senderIndex].result.AcknowledgedHeights, issuer) >= header.Height
 	}).HasHonestReplica()
 }
 
@@ -391,7 +387,7 @@ func (c *Client) recordChannelReport(response queryResponse) {
 		report.rejectedAt = report.queriedAt
 	}
 	var result api.ChannelsResult
-	if response.err != nil || boundedjson.Unmarshal(response.body, &result) != nil || len(result.SentCounts) > label.MaxLedgers {
+	if response.err != nil || boundedjson.Unmarshal(response.body, &result) != nil || len(result.AcknowledgedHeights) > label.MaxLedgers {
 		return
 	}
 	report.result = result

@@ -13,23 +13,21 @@ import (
 )
 
 func TestSaleIsSavedOnlyOnceItsIssuerHasIt(t *testing.T) {
-	const height, sentCount = 1 << 20, 7
+	const height = 1 << 20
 	for name, test := range map[string]struct {
 		editResult func(proof.ReplicaID, *api.ChannelsResult)
 		expected   Status
 	}{
-		"one batch is missing": {func(proof.ReplicaID, *api.ChannelsResult) {}, Pending},
+		"registered, but not acknowledged": {func(proof.ReplicaID, *api.ChannelsResult) {}, Pending},
 		"one replica of each ledger lies": {func(replica proof.ReplicaID, result *api.ChannelsResult) {
 			if replica.Index == 0 {
-				*result = api.ChannelsResult{Height: height, AppliedCounts: []uint64{0, sentCount}, AcknowledgedHeights: []uint64{height}}
+				*result = api.ChannelsResult{Height: height, AcknowledgedHeights: []uint64{height}}
 			}
 		}, Pending},
-		"the counts precede the block": {func(_ proof.ReplicaID, result *api.ChannelsResult) { *result = api.ChannelsResult{} }, Pending},
-		"applied, and one replica of each ledger lies": {func(replica proof.ReplicaID, result *api.ChannelsResult) {
-			if replica.Index == 0 {
-				result.SentCounts[sourceLedger] = height
-			} else {
-				result.AppliedCounts[destinationLedger] = sentCount
+		"the answers precede the block": {func(_ proof.ReplicaID, result *api.ChannelsResult) { *result = api.ChannelsResult{} }, Pending},
+		"acknowledged, and one replica of each ledger lies": {func(replica proof.ReplicaID, result *api.ChannelsResult) {
+			if replica.Index != 0 {
+				result.AcknowledgedHeights = []uint64{height}
 			}
 		}, Saved},
 		"acknowledged": {func(_ proof.ReplicaID, result *api.ChannelsResult) { result.AcknowledgedHeights = []uint64{height} }, Saved},
@@ -46,7 +44,7 @@ func TestSaleIsSavedOnlyOnceItsIssuerHasIt(t *testing.T) {
 			})
 			script := *network.script.Load()
 			script.getChannels = func(replica proof.ReplicaID) api.ChannelsResult {
-				result := api.ChannelsResult{Height: height, SentCounts: []uint64{sentCount, 0, sentCount}, AppliedCounts: []uint64{0, sentCount - 1}}
+				result := api.ChannelsResult{Height: height}
 				test.editResult(replica, &result)
 				return result
 			}

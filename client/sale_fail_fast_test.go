@@ -39,7 +39,7 @@ func TestFailFastEndsTheWaitOfASaleOnlyIfItNeedsAnIssuerThatIsDown(t *testing.T)
 				if issuer.seemsDown() {
 					downSince.CompareAndSwap(nil, new(time.Now()))
 				}
-				return api.ChannelsResult{Height: height, SentCounts: []uint64{1, 0, 1}}
+				return api.ChannelsResult{Height: height}
 			}
 			script.read = func(_ proof.ReplicaID, id receipt.ID) *message.ReceiptView {
 				// The source has the settlement only after the client could have given up on the issuer.

@@ -14,7 +14,6 @@ func TestValidSaleIsNotPending(t *testing.T) {
 	issuer := []label.LedgerID{sourceLedger}
 	for name, scenario := range map[string]saleScenario{
 		"issuer falsely answers that it is open":   {settlement: api.SettlementResult{IsOpen: true}},
-		"issuer down before its acknowledgement":   {isRegistered: true, isUnacknowledged: true, silentLedgers: issuer},
 		"issuer down and earlier ledger retired":   {isEarlierLedgerRetired: true, silentLedgers: issuer},
 		"unendorsed and back at its source":        {isUnacknowledged: true, hasEarlierLedger: true, sourceVersion: 2},
 		"spent and queued behind other spent ones": {settlement: api.SettlementResult{OutputIDs: []receipt.ID{{1}}}, hasNoSearchSlot: true},

@@ -114,7 +114,7 @@ func (s *saleScenario) scriptSale(t *testing.T, network *fakeNetwork) *Request {
 	script.getChannels = func(proof.ReplicaID) api.ChannelsResult {
 		isSettled.Store(true)
 		if s.isUnacknowledged {
-			return api.ChannelsResult{Height: height, SentCounts: []uint64{1, 1, 1}}
+			return api.ChannelsResult{Height: height}
 		}
 		return api.ChannelsResult{Height: height, AcknowledgedHeights: []uint64{height, height, height}}
 	}

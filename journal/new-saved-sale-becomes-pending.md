@@ -23,11 +23,14 @@ A sale at a destination of an earlier release is still `SAVED` before any other 
 | the destination then turned on `require_confirmed` | The unconfirmed outputs show that the sale was `fast`. The current policy is ignored. |
 | the output was split back to its source | That tombstone counts too. |
 
+**Third fix.** A recorded check on 40 ledgers still met the first case, through an SDK client without the proof. Every sale now waits until the destination has its issuers' acknowledgement,
+which a later call can read without them. That acknowledgement waits up to 300 ms for a batch to carry it. At 30,000 transfers/s, p99 rose from 524, 549 and 672 ms to 729, 729 and 737 ms.
+`TestSaleStaysSavedIfItsIssuerIsKilledAtOnce` shows it.
+
 **Open.** Each has a case in `TestValidSaleIsNotPending`, which is expected to fail.
 
 | A valid sale is `PENDING` | Why it stays |
 |---|---|
-| without that proof, until an issuer that went down before its acknowledgement is back | Every sale would have to wait for the acknowledgement, which is another commit. Not built. |
 | while its issuer is down and an earlier ledger is retired | The destination keeps no record of an unconfirmed output that left before rules version 3, so its answer could save a void sale. |
 | while a dishonest issuer calls it open or returned, until that is declared faulty | An honest issuer gives the same answers about a dishonest destination. Ignoring them would report that one's sale as `SAVED`. |
 | while it is spent and queued behind other spent sales | Each needs an archive search, within the query budget. It now needs one instead of two. Skipping it after 1.5 s lost sales. |

@@ -58,9 +58,8 @@ func (e *Endpoint) Backlogs() (backlogs []Backlog) {
 	return backlogs
 }
 
-// Position is the committed position of the channels with one peer. Counts are of batches.
+// Position is the committed position of the channels with one peer.
 type Position struct {
-	SentCount, ReceivedCount uint64
 	// AcknowledgedHeight is the height up to which the peer has acknowledged all batches.
 	AcknowledgedHeight uint64
 	// LinkedHeight is the height of the peer's highest header that has delivered batches.
@@ -72,7 +71,7 @@ func (e *Endpoint) ListPositions() (height uint64, positions []Position) {
 	height = e.certified.Header.Height
 	for index := range e.peers {
 		peer := &e.peers[index]
-		position := Position{SentCount: peer.sentCount, ReceivedCount: peer.receivedCount, AcknowledgedHeight: height, LinkedHeight: peer.linkedHeight}
+		position := Position{AcknowledgedHeight: height, LinkedHeight: peer.linkedHeight}
 		if peer.acknowledgedCount < peer.sentCount {
 			position.AcknowledgedHeight = max(e.config.State.readBatch(label.LedgerID(index), peer.acknowledgedCount+1).height, 1) - 1
 		}

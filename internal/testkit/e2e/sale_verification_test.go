@@ -190,3 +190,20 @@ func TestFastSaleOfAConfirmedUnendorsedReceiptNeedsNoIssuer(t *testing.T) {
 	seller.waitForStatus(1, input.ID, message.StatusMoved)
 	requireDeepEqual(t, "status of the resale of the unconfirmed output", seller.getSaleStatus(resale, 3*time.Second), client.Pending)
 }
+
+func TestSaleStaysSavedIfItsIssuerIsKilledAtOnce(t *testing.T) {
+	t.Parallel()
+	user, network := startDevnet(t, "--ledgers", "3")
+	seller := user.newOwner()
+	buyer := client.NewSigner(identity.GenerateKey())
+	sale, err := seller.sdk.BuildTransfer([]receipt.State{seller.issueReceipt(0)}, 1, buyer.PublicKey(), client.Options{Lifetime: waitTimeout})
+	requireNoError(t, err)
+	sale.Sign(seller.signer)
+	outcome, err := seller.sdk.Submit(newContext(t), sale)
+	requireNoError(t, err)
+	requireDeepEqual(t, "status of the sale", outcome.Status, client.Saved)
+	for index := range uint8(proof.ReplicaCount) {
+		requireNoError(t, network.KillReplica(proof.ReplicaID{Index: index}))
+	}
+	requireDeepEqual(t, "status during the issuer's outage", seller.getSaleStatus(sale, waitTimeout), client.Saved)
+}
