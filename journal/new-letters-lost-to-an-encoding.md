@@ -10,3 +10,6 @@
 **Limits.** That option turns this check off too. A program that writes `N` for `Ń` leaves no trace, and UTF-8 that was read in another code page is not recognized.
 
 **Test.** `TestWarrantNumbersWithLostLettersAreRefused`.
+
+**Second fix.** An independent test found that `LULEÅ–17` was refused, and that misdecoded Arabic was not. The check now ignores a Nordic capital before a dash, and covers more scripts.
+`Å` before a no-break space is also a misdecoded `Š`, and is still refused as ambiguous. The test is `TestMisdecodedIdentifiersDifferFromNordicOnes`.

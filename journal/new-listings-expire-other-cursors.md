@@ -7,4 +7,6 @@
 **Fix.** It evicts from the token with the most lists, or the most items if those exceed their bound. The bounds are unchanged, so more tokens
 than lists can still expire each other's cursors.
 
-**Test.** `TestListingsOfOneTokenExpireNoCursorOfAnother`.
+An independent test then found that idle tokens' finished lists stayed for good, and expired an active token's cursors. Finished and idle lists are now evicted first.
+
+**Tests.** `TestListingsOfOneTokenExpireNoCursorOfAnother`, `TestFinishedOrAbandonedListingsExpireNoActiveCursor`.

@@ -11,6 +11,7 @@ that the order has settled. A command also keeps a `PENDING` order in `pending/`
 **Cost.** With a read-only profile, settled orders exit with 4.
 
 **Limits.** Commands have no idempotency key. A repeated sale signs nothing because the seller no longer owns the input. For an order that is not in `pending/`,
-such as another profile's, `order status` still only warns if the sources cannot supply the proof: after pruning, `PENDING` would be permanent.
+such as another profile's, `order status` still only warns if it cannot get or write the proof. After pruning, `PENDING` would be permanent, and an independent test
+of the first version found it so in a read-only profile.
 
 **Test.** `TestCommandReportsNoSavedSaleWithoutItsProof`. `TestRestartedGatewayWhileOneLedgerIsDown/proof_for_another_profile` is expected to fail.

@@ -23,7 +23,7 @@ import (
 const tradeProofTimeout = 3 * time.Second
 
 // maybeSaveTradeProof keeps the proof of a saved order in the profile, and makes outcome Pending if that write fails.
-// request may be nil. If the sources then do not supply it, that is only a warning, because they may never do so.
+// If request is nil, a failure is only a warning: the order may be another profile's, and its sources may never supply the proof.
 func (s *session) maybeSaveTradeProof(ctx context.Context, request *client.Request, outcome *client.Outcome) {
 	if !outcome.IsTrade() {
 		return
@@ -33,7 +33,7 @@ func (s *session) maybeSaveTradeProof(ctx context.Context, request *client.Reque
 	ctx, _ = client.WithFailFast(ctx)
 	_, err := s.client.SaveTradeProof(ctx, request, outcome)
 	switch {
-	case errors.Is(err, client.ErrProofNotWritten):
+	case request != nil && errors.Is(err, client.ErrProofNotWritten):
 		*outcome = client.Outcome{OrderID: outcome.OrderID, Reference: outcome.Reference, Cause: err}
 	case err != nil:
 		s.env.printProgress("Warning: the profile lacks the proof of this trade: %v\nGet it with: tessera order proof %v --output FILE", err, outcome.OrderID)

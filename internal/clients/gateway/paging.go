@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/internal/common/strictjson"
@@ -20,6 +21,8 @@ const (
 	maxPageSize     = 10_000
 	// maxCachedItems bounds the total length of the lists in one snapshotCache, apart from the latest.
 	maxCachedItems = 2_000_000
+	// maxListIdleTime is how long after its latest page an unfinished list counts as in use.
+	maxListIdleTime = 5 * time.Minute
 )
 
 var errCursorExpired = errors.New("the list of this cursor is no longer kept; start again without a cursor")
@@ -88,6 +91,8 @@ type snapshot[T any] struct {
 	tokenName string
 	list      T
 	length    int
+	// inUseUntil is zero once the last page has been served. The cache's mutex guards it.
+	inUseUntil time.Time
 }
 
 type snapshotCursor struct {
@@ -115,10 +120,16 @@ func (c *snapshotCache[T]) getPage(request *http.Request, compute func() (list T
 	if err != nil {
 		return list, selected, err
 	}
-	return current.list, selectPage(current.length, cursor.Offset, limit, func(nextOffset uint32) any {
+	selected = selectPage(current.length, cursor.Offset, limit, func(nextOffset uint32) any {
 		c.keepSnapshot(current)
 		return snapshotCursor{ID: current.id, Offset: nextOffset}
-	}), nil
+	})
+	if selected.NextCursor == nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		current.inUseUntil = time.Time{}
+	}
+	return current.list, selected, nil
 }
 
 func (c *snapshotCache[T]) findSnapshot(id, path string) (*snapshot[T], error) {
@@ -136,6 +147,7 @@ func (c *snapshotCache[T]) keepSnapshot(current *snapshot[T]) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.snapshots = append(slices.DeleteFunc(c.snapshots, func(kept *snapshot[T]) bool { return kept == current }), current)
+	current.inUseUntil = time.Now().Add(maxListIdleTime)
 	itemCount := -current.length
 	for _, kept := range c.snapshots {
 		itemCount += kept.length
@@ -147,8 +159,8 @@ func (c *snapshotCache[T]) keepSnapshot(current *snapshot[T]) {
 	}
 }
 
-// selectEviction returns the index of the oldest list of the token that has the most lists or,
-// with countsItems, items. It never selects the latest list.
+// selectEviction returns the index of the oldest list that is not in use, or else of the oldest list of the
+// token that has the most lists or, with countsItems, items. It never selects the latest list.
 func (c *snapshotCache[T]) selectEviction(countsItems bool) (selectedIndex int) {
 	usage := map[string]int{}
 	for _, kept := range c.snapshots {
@@ -159,6 +171,9 @@ func (c *snapshotCache[T]) selectEviction(countsItems bool) (selectedIndex int) 
 		}
 	}
 	for index, kept := range c.snapshots[:len(c.snapshots)-1] {
+		if time.Now().After(kept.inUseUntil) {
+			return index
+		}
 		if usage[kept.tokenName] > usage[c.snapshots[selectedIndex].tokenName] {
 			selectedIndex = index
 		}

@@ -40,6 +40,8 @@ var (
 	timeSuffixPattern = regexp.MustCompile(`[ T]` + timePattern + `(:\d\d([.,]\d+)?)?( ?[+-]\d\d|[\pL. ]*([+-]\d\d:?\d\d)?)$`)
 	// A spreadsheet keeps 15 digits of a number. It has not rounded a column that has an exact longer one.
 	roundedNumberPattern, exactNumberPattern = compileAlternatives(`[1-9]\d{14}0+`), compileAlternatives(`[1-9]\d{14}0*[1-9]\d*`)
+	// nordicDashPattern matches intact text that is also a rare letter's misdecoded UTF-8.
+	nordicDashPattern = regexp.MustCompile(`[ÄÅØ][–—]`)
 	// placeholderPattern matches text that may be a grade, but is no identifier.
 	placeholderPattern = compileAlternatives(`n/a`, `none`, `true`, `false`, `[^\pL\pN]*`)
 )
@@ -56,8 +58,8 @@ func hasDateFormat(cell string) bool {
 
 // isMisdecodedUTF8 reports whether cell is UTF-8 that was decoded as Windows-1252, such as "Ã–" for "Ö".
 func isMisdecodedUTF8(cell string) bool {
-	// These are the first bytes of Latin, Greek, Cyrillic and CJK letters, and of dashes. Without them, "Ö–" would match.
-	if !strings.ContainsAny(cell, "ÂÃÄÅÎÏÐÑáâãäåæçèéêëìí") {
+	// These are the first bytes of Latin, Greek, Cyrillic, Hebrew, Arabic and Asian letters, and of dashes. Without them, "Ö–" would match.
+	if !strings.ContainsAny(nordicDashPattern.ReplaceAllString(cell, ""), "ÂÃÄÅÎÏÐÑ×ØÙàáâãäåæçèéêëìí") {
 		return false
 	}
 	original, err := charmap.Windows1252.NewEncoder().String(cell)

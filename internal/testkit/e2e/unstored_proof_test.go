@@ -35,4 +35,10 @@ func TestCommandReportsNoSavedSaleWithoutItsProof(t *testing.T) {
 	requireContains(t, user.requireExitCode(0, status...).stdout, "SAVED")
 	user.runCommand("proof", "verify", filepath.Join(proofDirectory, "ledger-0", orderID+".json"))
 	requireNoError(t, os.Remove(filepath.Join(user.directory, "pending"))) // It fails unless the directory is empty.
+
+	// An order that is not in pending/ may be another profile's, and its query must not need a writable one.
+	resaleID := strings.Fields(user.requireExitCode(0, "transfer", id, "--to-ledger", "0", "--from-owner", "bob", "--to-owner", "alice", "--from-ledger", "0").stdout)[2]
+	requireNoError(t, os.RemoveAll(proofDirectory))
+	requireNoError(t, os.WriteFile(proofDirectory, nil, 0o600))
+	requireContains(t, user.requireExitCode(0, "order", "status", resaleID).stderr, "lacks the proof")
 }
