@@ -8,6 +8,6 @@
 
 **Fix.** The copies stay while any receipt is held or deferred.
 
-**Cost.** Later runs check those claims again. If an issuer has pruned an applied claim's record meanwhile, a run can stop and name the copy, which the authority then deletes.
+**Cost.** Later runs check those claims again. That caused [another bug](new-applied-claim-stops-later-runs.md), which is fixed.
 
 **Test.** `TestRunForAnotherLedgerHasTheClaimsOrDefers`. Its case "while orders are held" expected the deletion, and now expects the copy.

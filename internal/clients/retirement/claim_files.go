@@ -2,23 +2,27 @@ package retirement
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/durable"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // ClaimFiles loads claims, and keeps copies of them until a run leaves nothing stranded. Every
 // run works on all retired ledgers, so it needs the claims of the unfinished runs before it.
 //
-// Directory has the copies, and an empty subdirectory for each ledger for which the authority awaits no more claims. Other retired ledgers are deferred.
+// Directory has the copies, the order IDs of the applied trades, and an empty subdirectory for each ledger for which the authority awaits no more claims. Other retired ledgers are deferred.
 type ClaimFiles struct {
 	Directory string
 	Config    *Config
@@ -49,7 +53,39 @@ func (c *ClaimFiles) LoadClaims(paths []string) error {
 			return err
 		}
 	}
+	return c.loadAppliedTrades()
+}
+
+func (c *ClaimFiles) getAppliedTradesPath() string {
+	return filepath.Join(c.Directory, "applied.json")
+}
+
+func (c *ClaimFiles) loadAppliedTrades() error {
+	var orderIDs []receipt.OrderID
+	contents, err := os.ReadFile(c.getAppliedTradesPath())
+	if err == nil {
+		err = json.Unmarshal(contents, &orderIDs)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("read %s: %w", c.getAppliedTradesPath(), err)
+	}
+	c.Config.AppliedTrades = map[receipt.OrderID]bool{}
+	for _, orderID := range orderIDs {
+		c.Config.AppliedTrades[orderID] = true
+	}
 	return nil
+}
+
+// saveAppliedTrades adds orderIDs to those of earlier runs.
+func (c *ClaimFiles) saveAppliedTrades(orderIDs []receipt.OrderID) error {
+	if len(orderIDs) == 0 {
+		return nil
+	}
+	contents, err := json.Marshal(sortOrderIDs(slices.AppendSeq(slices.Clone(orderIDs), maps.Keys(c.Config.AppliedTrades))))
+	if err != nil {
+		return err
+	}
+	return durable.ReplaceFile(c.getAppliedTradesPath(), contents, 0o600)
 }
 
 func (c *ClaimFiles) loadPath(path string) error {
@@ -161,7 +197,7 @@ func (c *ClaimFiles) RecordResult(report *Report, runErr error) error {
 	if !report.AwaitingClaims.Contains(c.Ledger) {
 		err = errors.Join(err, durable.CreateDirectory(c.getLedgerDirectory(c.Ledger)))
 	}
-	return err
+	return errors.Join(err, c.saveAppliedTrades(report.AppliedTrades))
 }
 
 func (c *ClaimFiles) deferLedgers(ledgers label.Set) (err error) {

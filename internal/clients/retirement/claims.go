@@ -166,7 +166,7 @@ func (p *planner) applyPrunedExports() {
 func (p *planner) listUnappliedClaims() (names []string) {
 	p.findAppliedTrades()
 	for _, trade := range p.trades {
-		if !collectIssuers(trade.InputStates).Intersect(p.remaining).IsSubsetOf(trade.appliedAt) {
+		if !p.AppliedTrades[trade.settle.OrderID] && !collectIssuers(trade.InputStates).Intersect(p.remaining).IsSubsetOf(trade.appliedAt) {
 			names = append(names, trade.Name)
 		}
 	}

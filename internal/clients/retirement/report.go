@@ -43,6 +43,8 @@ type Report struct {
 	HoldsAll bool `json:"holds_all,omitempty"`
 	// AwaitingClaims holds the retired ledgers of the held receipts.
 	AwaitingClaims label.Set `json:"-"`
+	// AppliedTrades holds the proven trades to retired ledgers, which all their issuers have applied. It is empty in an estimate.
+	AppliedTrades []receipt.OrderID `json:"-"`
 	// UnappliedClaims holds, in an estimate, the names of an UnappliedClaimsError.
 	UnappliedClaims []string `json:"unapplied_claims,omitempty"`
 }

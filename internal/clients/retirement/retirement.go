@@ -52,6 +52,8 @@ type Config struct {
 	// Keyring has the earlier retirements, which the run submits to the ledgers that lack them.
 	Keyring      *proof.Keyring
 	ProvenTrades []ProvenTrade
+	// AppliedTrades holds Report.AppliedTrades of earlier runs. An issuer that has reclaimed their outputs and pruned has no evidence of them.
+	AppliedTrades map[receipt.OrderID]bool
 	// HeldStates are states that holders have supplied, in case an issuer's archive is pruned.
 	HeldStates     []HeldState
 	SuppliedOrders []SuppliedOrder
@@ -128,6 +130,7 @@ func RetireLedger(ctx context.Context, config Config, retirement *proof.Retireme
 	if err != nil {
 		return Report{}, err
 	}
+	r.report.AppliedTrades = sortOrderIDs(slices.Collect(maps.Keys(r.tradesByOrder)))
 	return r.buildReport(), nil
 }
 

@@ -76,9 +76,28 @@ func (p *planner) collectUndecidedOrders() map[receipt.OrderID]*undecidedOrder {
 func (o *undecidedOrder) mayChangeOwner() bool {
 	return slices.ContainsFunc(o.preimages, func(preimage *reclaim.Preimage) bool {
 		item := o.items[preimage.Position.Item]
-		return item == nil || item.Type != receipt.Split && item.Owner != preimage.State.Owner ||
-			slices.ContainsFunc(item.Outputs, func(output receipt.Output) bool { return output.Owner != preimage.State.Owner })
+		return item == nil || changesOwner(item, preimage.State.Owner)
 	})
+}
+
+// maySellOtherInputs reports whether a later claim of order can change the owner of an input that has no transit digest.
+func (p *planner) maySellOtherInputs(order *undecidedOrder) bool {
+	if !p.mayNeedOtherDigests(order) {
+		return false
+	}
+	for _, item := range order.items {
+		for _, input := range item.Inputs {
+			if state, isKnown := p.states[input.Digest]; !isKnown || changesOwner(item, state.Owner) {
+				return true
+			}
+		}
+	}
+	return len(order.items) < order.preimages[0].Order.ItemCount
+}
+
+func changesOwner(item *receipt.Item, owner receipt.PublicKey) bool {
+	return item.Type != receipt.Split && item.Owner != owner ||
+		slices.ContainsFunc(item.Outputs, func(output receipt.Output) bool { return output.Owner != owner })
 }
 
 // isWhollyInTransit reports whether each of the order's inputs has its transit digest at all its issuers among remaining.
@@ -148,7 +167,7 @@ func (p *planner) decideUndecidedOrders() {
 	var otherOrders, deferredOrders []receipt.OrderID
 	for orderID, order := range p.collectUndecidedOrders() {
 		destination := order.preimages[0].Order.Header.Destination
-		if !order.mayChangeOwner() || order.hasReturn && !order.hasSettle {
+		if !order.mayChangeOwner() && !p.maySellOtherInputs(order) || order.hasReturn && !order.hasSettle {
 			continue
 		}
 		if p.Deferred.Contains(destination) {

@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -141,4 +143,50 @@ func TestRetirementHoldsEveryInputOfAnOrderToADeferredLedger(t *testing.T) {
 		c.requireOwner(ledgerA, bob)
 		c.requireOwner(ledgerB, alice)
 	}
+}
+
+// After the Reclaim and the pruning, no issuer has a record or an output of the sale.
+func TestClaimThatAnEarlierRunAppliedStopsNoRunAfterPruning(t *testing.T) {
+	c, directory := newRetirementCase(t), t.TempDir()
+	c.transferReceipt(&c.ofAlice, ledgerF, alice)
+	c.blockRoutesFromF(ledgerA, ledgerB)
+	sale := c.transferReceipt(&c.ofAlice, ledgerF, bob)
+	c.transferReceipt(&c.ofBob, ledgerF, alice)
+	delete(c.honest, ledgerF)
+	for index, policy := range []retirement.UndecidedPolicy{retirement.UndecidedHold, retirement.UndecidedReturn, retirement.UndecidedAuto} {
+		config := c.newConfig([]retirement.ProvenTrade{sale})
+		config.Undecided = policy
+		files := retirement.ClaimFiles{Directory: directory, Config: &config, Ledger: ledgerF}
+		c.requireNoError(files.LoadClaims(nil))
+		report, err := retirement.RetireLedger(t.Context(), config, proof.NewRetirement(authority, networkID, ledgerF, "test"))
+		err = files.RecordResult(&report, err)
+		if err != nil {
+			t.Fatalf("run %d with policy %q: %v", index, policy, err)
+		}
+		c.pruneArchives(ledgerA)
+	}
+	c.requireOwner(ledgerA, bob)
+	c.requireOwner(ledgerB, bob)
+}
+
+// requireHeldBasket submits an order to F in which alice keeps her receipt from source, and buys bob's at F, whose issuer learns nothing.
+func (c *retirementCase) requireHeldBasket(source label.LedgerID) {
+	c.transferReceipt(&c.ofAlice, source, alice)
+	c.transferReceipt(&c.ofBob, ledgerF, bob)
+	c.blockRoutesFromF(ledgerB)
+	basket, _ := c.submitOrder(ledgerF, []receipt.State{c.ofAlice, c.ofBob}, receipt.NewTransfer(&c.ofAlice, alice), receipt.NewTransfer(&c.ofBob, alice))
+	c.requireHeldOrders(retirement.UndecidedHold, 1)
+	c.retireF(basket)
+	c.requireOwner(ledgerA, alice)
+	c.requireOwner(ledgerB, alice)
+}
+
+func TestRetirementHoldsAnOrderWhoseSoldInputIsNotInTransit(t *testing.T) {
+	newRetirementCase(t).requireHeldBasket(ledgerA)
+}
+
+func TestRetirementHoldsALocalOrderWhoseSoldItemIsUnknown(t *testing.T) {
+	knownbug.ExpectFailure(t, "expected 1 held orders and no reclaimed receipt", func(t *testing.T) {
+		newRetirementCase(t).requireHeldBasket(ledgerF)
+	})
 }
