@@ -106,7 +106,8 @@ func TestPlantedBugs(t *testing.T) {
 		},
 		{
 			Name: "search_waits_for_earlier_controller", File: "../../client/find_verify.go",
-			Old: "return c.isRegistered(ctx, &selected.State, answered)", New: "return false",
+			Old:           "if isActive(*selected) && isFirstIssuerTombstone(",
+			New:           "if isActive(*selected) && selected.State.Backing.Issuers().Intersects(answered) {\n\t\treturn false\n\t} else if isActive(*selected) && isFirstIssuerTombstone(",
 			TestArguments: outageArguments, ExpectedOutput: "violation of isolation",
 		},
 		{
