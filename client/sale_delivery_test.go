@@ -13,7 +13,7 @@ import (
 )
 
 func TestSaleIsSavedOnlyOnceItsIssuerHasIt(t *testing.T) {
-	const height = 1 << 20
+	const height, previousHeight = 1 << 20, 100
 	for name, test := range map[string]struct {
 		editResult func(proof.ReplicaID, *api.ChannelsResult)
 		expected   Status
@@ -30,6 +30,9 @@ func TestSaleIsSavedOnlyOnceItsIssuerHasIt(t *testing.T) {
 				result.AcknowledgedHeights = []uint64{height}
 			}
 		}, Saved},
+		"acknowledged up to the previous block": {func(_ proof.ReplicaID, result *api.ChannelsResult) {
+			result.AcknowledgedHeights = []uint64{previousHeight}
+		}, Pending},
 		"acknowledged": {func(_ proof.ReplicaID, result *api.ChannelsResult) { result.AcknowledgedHeights = []uint64{height} }, Saved},
 		"only the source has it": {func(_ proof.ReplicaID, result *api.ChannelsResult) {
 			result.AcknowledgedHeights = []uint64{thirdLedger: height}
@@ -38,6 +41,7 @@ func TestSaleIsSavedOnlyOnceItsIssuerHasIt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			network := startFakeNetwork(t)
+			network.height.Store(previousHeight)
 			request := network.scriptReplies(t, destinationLedger, func(r reply) {
 				r.settled.Inputs = []message.SettledInput{{OwnerPrefix: [12]byte{9}, Source: thirdLedger, OutputCount: 1}}
 				r.certifyEvent(r.Ledger, r.settled)

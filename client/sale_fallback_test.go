@@ -62,7 +62,7 @@ func TestSourceContradictsAnAcknowledgedSale(t *testing.T) {
 		"undecided, old destination, issuer down": {buildSourceRecord: buildOutgoing, oldDestinationCount: 4, failingQuery: api.QueryRegistrations, isIssuerUnready: true},
 		"never exported, pruned":                  {buildSourceRecord: buildActive, settlement: pruned},
 		"forgery under the input's ID":            {buildSourceRecord: buildForgery, settlement: pruned, expected: Saved},
-		"split back":                              {buildSourceRecord: buildSplitTombstone, settlement: pruned, expected: Saved},
+		"split back":                              {buildSourceRecord: buildSplitTombstone, settlement: pruned, isOutputConfirmed: true, expected: Saved},
 		"fast, split back":                        {buildSourceRecord: buildSplitTombstone, isUnacknowledged: true, expected: Saved},
 	} {
 		t.Run(name, scenario.runTest)

@@ -6,6 +6,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -13,10 +14,12 @@ func TestValidSaleIsNotPending(t *testing.T) {
 	t.Parallel()
 	issuer := []label.LedgerID{sourceLedger}
 	for name, scenario := range map[string]saleScenario{
-		"issuer falsely answers that it is open":   {settlement: api.SettlementResult{IsOpen: true}},
-		"issuer down and earlier ledger retired":   {isEarlierLedgerRetired: true, silentLedgers: issuer},
-		"unendorsed and back at its source":        {isUnacknowledged: true, hasEarlierLedger: true, sourceVersion: 2},
-		"spent and queued behind other spent ones": {settlement: api.SettlementResult{OutputIDs: []receipt.ID{{1}}}, hasNoSearchSlot: true},
+		"issuer falsely answers that it is open":                    {settlement: api.SettlementResult{IsOpen: true}},
+		"issuer down and source lags":                               {isOutputConfirmed: true, buildSourceRecord: newLiveRecordBuilder(message.StatusOutgoing), silentLedgers: issuer},
+		"issuer down since a sale before the destination's upgrade": {isRegistered: true, isUnacknowledged: true, silentLedgers: issuer},
+		"issuer down and earlier ledger retired":                    {isEarlierLedgerRetired: true, silentLedgers: issuer},
+		"unendorsed and back at its source":                         {isUnacknowledged: true, hasEarlierLedger: true, sourceVersion: 2},
+		"spent and queued behind other spent ones":                  {settlement: api.SettlementResult{OutputIDs: []receipt.ID{{1}}}, hasNoSearchSlot: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -18,3 +18,7 @@ So issuers ignored the split that starts the lie `partial_exports`, and parked t
 **Fix.** `ForgeLocalExport` omits the labels. The random schedules keep them on half. No draw has changed, and all 12 planted bugs of `TestDishonestPlantedBugs` are caught, this one at seed 50.
 
 **Test.** `TestPartialExportsApplyPastThePreparedSettleLimit` runs in CI, and fails without the fix.
+
+## Second complete run
+
+At `7b75f20`, all planted bugs were caught except `search_waits_for_earlier_controller`. A later fix had added a second guard to the search. The planted bug now removes both, and is caught.

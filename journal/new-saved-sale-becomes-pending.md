@@ -31,6 +31,8 @@ which a later call can read without them. That acknowledgement waits up to 300 m
 
 | A valid sale is `PENDING` | Why it stays |
 |---|---|
+| without that proof, while its issuer is down and its source lacks the `Settle` | A dishonest destination that will return the order looks the same. |
+| without that proof, if its issuer went down just after a sale at an old destination, which was then upgraded | The old release reports no acknowledgements, so the first call could not wait for one. |
 | while its issuer is down and an earlier ledger is retired | The destination keeps no record of an unconfirmed output that left before rules version 3, so its answer could save a void sale. |
 | while a dishonest issuer calls it open or returned, until that is declared faulty | An honest issuer gives the same answers about a dishonest destination. Ignoring them would report that one's sale as `SAVED`. |
 | while it is spent and queued behind other spent sales | Each needs an archive search, within the query budget. It now needs one instead of two. Skipping it after 1.5 s lost sales. |

@@ -23,7 +23,7 @@ import (
 // has recorded. An order is sent only after its binding is synced, so no interrupted write explains that.
 func checkLogTruncation(fileSystem vfs.FS, directory string, isOrderRecorded func(receipt.OrderID) bool) error {
 	_, hasMarker, err := readMarker(fileSystem, directory)
-	if hasMarker || err != nil || isOrderRecorded == nil {
+	if hasMarker || err != nil {
 		return err
 	}
 	err = checkFiles(fileSystem, directory, ".log", func(name string, content *io.SectionReader) error {
@@ -32,7 +32,11 @@ func checkLogTruncation(fileSystem vfs.FS, directory string, isOrderRecorded fun
 		if !isLog || err != nil {
 			return err
 		}
-		if id, isFound := findIncompleteBinding(log, logNumber); isFound && isOrderRecorded(id) {
+		switch id, isFound := findIncompleteBinding(log, logNumber); {
+		case !isFound:
+		case isOrderRecorded == nil: // Opening the store would discard that record unchecked.
+			return fmt.Errorf("%s ends inside the record of an order, which only a gateway can check; start one and request its /ready first", name)
+		case isOrderRecorded(id):
 			return fmt.Errorf("%w: %s is truncated inside the record of an order that was sent", ErrDamaged, name)
 		}
 		return nil

@@ -49,6 +49,10 @@ func TestLogThatEndsInsideBindingOfRecordedOrderIsRefused(t *testing.T) {
 	}
 
 	files[filepath.Join(databaseName, name)] = log[:requestOffset]
+	offline := New(writeFiles(t, files))
+	if err := errors.Join(offline.DeleteBefore(t.Context(), time.Unix(1, 0)), offline.Close()); err == nil || !maps.EqualFunc(readFiles(t, offline.directory), files, bytes.Equal) {
+		t.Errorf("error without IsOrderRecorded is %v, expected an error and unchanged files", err)
+	}
 	for _, isRecorded := range []bool{false, true} {
 		store := New(writeFiles(t, files))
 		store.IsOrderRecorded = func(receipt.OrderID) bool { return isRecorded }
