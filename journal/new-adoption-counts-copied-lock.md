@@ -6,8 +6,8 @@
 
 **Cause.** Any lock counted toward `--height`, because a power loss can leave a reported block only as locks.
 
-**Fix.** A lock counts only if the replica's own high-water mark reaches that height. A quorum's own locks still pass.
+**Failed attempt.** In commit `cc5de6e`, a lock counted only if the replica's own high-water mark reached that height. An independent test found that the last reported block is usually only a lock after a crash
+under load. The documented restore from one surviving disk was then refused in 4 of 7 rounds, and a rebuild on copies for 11 of 16 intact directories. B76's script failed too.
+The operator's only way on was a lower `--height`, which has the same risk. So the check was undone.
 
-**Cost.** Without the marks, a directory whose last block is only locked needs a `--height` one lower. The manual says when that is safe. `promisecheck` does that for a peer's backup, after three directories have passed.
-
-**Test.** `TestAdoptionCountsOnlyTheReplicasOwnLock`.
+**Open.** A fix would accept the lock with a certificate of the same block, from a proof or another ledger. That was not built. `TestAdoptionCountsOnlyTheReplicasOwnLock` is expected to fail.

@@ -245,7 +245,7 @@ func (o *ledgerOperator) adoptBackups(lastHeight uint64) error {
 	if err != nil || len(behind) == 0 {
 		return err
 	}
-	return o.restoreAndAdopt(behind[0], adopted[0], lastHeight-1) // A peer's uncertified block does not count.
+	return o.restoreAndAdopt(behind[0], adopted[0], lastHeight)
 }
 
 func (o *ledgerOperator) restoreAndAdopt(replica, backedUp replicaFiles, lastHeight uint64) error {

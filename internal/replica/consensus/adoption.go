@@ -52,11 +52,6 @@ func PlanAdoption(log Log, store MarkStore, committed proof.CertifiedHeader, min
 	if mark.VotedHeight() < minHeight {
 		return State{}, Mark{}, fmt.Errorf("the data directory ends at height %d, expected at least %d", mark.VotedHeight(), minHeight)
 	}
-	// The three other replicas can commit another block over one replica's lock. Copies of that lock must not count as a quorum.
-	if mark.CommittedHeight < minHeight && previous.VotedHeight() < minHeight {
-		return State{}, Mark{}, fmt.Errorf("the data directory ends at height %d, expected at least %d: its next block is neither certified nor in this replica's "+
-			"high-water mark, so the ledger may have committed another one", mark.CommittedHeight, minHeight)
-	}
 	mark.IsAdopted = true
 	// A rebuild keeps every certified block, but not a lock that only the lost replicas had.
 	if disk.State.RebuildView > previous.View && mark.VotedHeight() >= previous.CommittedHeight {
