@@ -49,6 +49,7 @@ var (
 		"internal/replica/compaction",
 		"internal/replica/blockdata internal/replica/eventloop",
 		"internal/replica/consensus internal/replica/channel internal/replica/gossip internal/replica/resolver internal/common/auditquery",
+		"internal/replica/legacy",
 		"internal/replica/ledger",
 		"internal/common/challenge internal/common/reclaim internal/clients/tracking",
 		"proof",

@@ -1,0 +1,110 @@
+// Package indexkey derives the keys of the archive index, which select candidate
+// blocks. Keys can collide, so a reader filters the blocks' contents.
+package indexkey
+
+import (
+	"encoding/binary"
+
+	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
+	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/transition"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// No query uses these two. They are still written, because replicas of different
+// releases compare archive entries by a digest that covers the index keys.
+const (
+	// KeyChanges marks the blocks with an EventKeysChanged.
+	KeyChanges uint64 = 0x9e3779b97f4a7c15
+	// Faults marks the blocks with an EventLedgerFaulty.
+	Faults uint64 = 0xbf58476d1ce4e5b9
+)
+
+// ForOrder returns the archive index key of an order or request ID. It
+// marks the blocks that have an event with that ID or that applied a
+// statement of that order from another ledger.
+func ForOrder(id receipt.OrderID) uint64 { return binary.BigEndian.Uint64(id[24:]) }
+
+// ForReceipt returns the archive index key of a receipt ID. It marks
+// the blocks with an event that changed the receipt and, at its issuers, those
+// that received a statement that consumes or produces it.
+func ForReceipt(id receipt.ID) uint64 {
+	return binary.BigEndian.Uint64(id[:]) ^ binary.BigEndian.Uint64(id[8:])
+}
+
+// ForWarrant returns the archive index key of the block that issued a
+// warrant number. From rules version 2 on, blocks have the key of the normalized number.
+func ForWarrant(number string) uint64 {
+	return ForWarrantHash(message.HashWarrantNumber(number))
+}
+
+// ForWarrantHash is ForWarrant for a result of HashWarrantNumber.
+func ForWarrantHash(hash receipt.Digest) uint64 { return binary.BigEndian.Uint64(hash[:]) }
+
+// ForOwner returns the archive index key of an owner, from at least the first 8 bytes of its public key.
+func ForOwner(prefix []byte) uint64 { return binary.BigEndian.Uint64(prefix) }
+
+// AppendEventKeys appends the keys of the order and of the receipts that event changed.
+func AppendEventKeys(keys []uint64, event *message.Event) []uint64 {
+	if event.ID != (receipt.OrderID{}) {
+		keys = append(keys, ForOrder(event.ID))
+	}
+	if event.Kind == message.EventReadResult {
+		return keys
+	}
+	for index := range event.Receipts {
+		keys = append(keys, ForReceipt(event.Receipts[index].State.ID))
+	}
+	for index := range event.Versions {
+		keys = append(keys, ForReceipt(event.Versions[index].ID))
+	}
+	for index := range event.Inputs {
+		if input := &event.Inputs[index]; input.ID != event.Receipts[input.FirstOutput].State.ID {
+			keys = append(keys, ForReceipt(input.ID))
+		}
+	}
+	return keys
+}
+
+// AppendStatementKeys appends the keys of the order and of the receipts that statement consumes or produces.
+func AppendStatementKeys(keys []uint64, statement *transition.Statement) []uint64 {
+	keys = append(keys, ForOrder(statement.OrderID))
+	for index := range statement.States {
+		keys = append(keys, ForReceipt(statement.States[index].ID))
+	}
+	if statement.Kind != message.KindSettle {
+		return keys
+	}
+	for index := range statement.Steps {
+		if step := &statement.Steps[index]; step.Item.Type != receipt.Transfer {
+			for outputIndex := range step.Outputs {
+				keys = append(keys, ForReceipt(step.Outputs[outputIndex].ID))
+			}
+		}
+	}
+	return keys
+}
+
+// AppendEventOwnerKeys appends the keys of the owners that event names.
+func AppendEventOwnerKeys(keys []uint64, event *message.Event) []uint64 {
+	if event.Kind == message.EventReadResult { // Anyone can cause one, and no feed has it.
+		return keys
+	}
+	for index := range event.Receipts {
+		keys = append(keys, ForOwner(event.Receipts[index].State.Owner[:]))
+	}
+	for index := range event.Inputs {
+		keys = append(keys, ForOwner(event.Inputs[index].OwnerPrefix[:]))
+	}
+	return keys
+}
+
+// AppendRequestOwnerKeys appends the keys of the owners of request's inputs, which a source's events do not name.
+func AppendRequestOwnerKeys(keys []uint64, request *message.Request) []uint64 {
+	if request.Kind == message.RequestRedeem {
+		return append(keys, ForOwner(request.Input.Owner[:]))
+	}
+	for _, input := range request.Order.Inputs {
+		keys = append(keys, ForOwner(input.Owner[:]))
+	}
+	return keys
+}

@@ -1,0 +1,69 @@
+package legacy
+
+import (
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/indexkey"
+	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
+	"github.com/tevora-clearing/tessera/label"
+)
+
+// Output receives the effects of a block. It must copy its arguments.
+type Output interface {
+	// SendMessage appends a message to the channel to another ledger, which
+	// may be missing from the manifest. A client is waiting for an urgent one.
+	SendMessage(to label.LedgerID, encoded []byte, urgent bool)
+	// EmitEvent appends an encoded message.Event to the block.
+	EmitEvent(encoded []byte)
+	// AddIndexKey makes the archive find the block under key. Keys may repeat.
+	AddIndexKey(key uint64)
+}
+
+func (l *Ledger) sendMessage(to label.LedgerID, outgoing *message.Message, urgent bool) {
+	l.sendStatement(to, outgoing, nil, urgent)
+}
+
+// sendStatement is sendMessage with the encodedOrder of Message.AppendWithEncodedOrder.
+func (l *Ledger) sendStatement(to label.LedgerID, outgoing *message.Message, encodedOrder []byte, urgent bool) {
+	if l.retired.Contains(to) {
+		return
+	}
+	l.encodeBuffer = outgoing.AppendWithEncodedOrder(l.encodeBuffer[:0], encodedOrder)
+	l.chargeWork(len(l.encodeBuffer))
+	if to != l.id {
+		if !l.informedPeers.Contains(to) {
+			l.sendAnnouncements(label.NewSet(to))
+		}
+		l.output.SendMessage(to, l.encodeBuffer, urgent)
+		return
+	}
+	l.localMessages = extendSlice(l.localMessages)
+	last := &l.localMessages[len(l.localMessages)-1]
+	*last = append((*last)[:0], l.encodeBuffer...)
+}
+
+func (l *Ledger) emitEvent(event *message.Event) { l.emitReceipts(event, nil) }
+
+// emitReceipts is emitEvent with the statesAndLabels of Event.AppendWithEncodedReceipts.
+func (l *Ledger) emitReceipts(event *message.Event, statesAndLabels [][]byte) {
+	if !l.disputed.IsEmpty() {
+		statesAndLabels = nil // The stored labels lack the disputes that fillView adds.
+	}
+	l.encodeBuffer = event.AppendWithEncodedReceipts(l.encodeBuffer[:0], statesAndLabels)
+	l.output.EmitEvent(l.encodeBuffer)
+	l.chargeWork(len(l.encodeBuffer))
+	l.ownerKeys = indexkey.AppendEventOwnerKeys(l.ownerKeys, event)
+	l.addIndexKeys(indexkey.AppendEventKeys(l.indexKeys[:0], event))
+}
+
+// CopyOwnerKeys returns the index key of every owner whose feed may have an event of the last executed
+// block. They do not go to Output.AddIndexKey, whose keys all releases must agree on.
+func (l *Ledger) CopyOwnerKeys() []uint64 { return slices.Clone(l.ownerKeys) }
+
+// addIndexKeys keeps the memory of keys as l.indexKeys.
+func (l *Ledger) addIndexKeys(keys []uint64) {
+	l.indexKeys = keys
+	for _, key := range keys {
+		l.output.AddIndexKey(key)
+	}
+}

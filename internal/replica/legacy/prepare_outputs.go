@@ -1,0 +1,73 @@
+package legacy
+
+import (
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
+	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/transition"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// preparedOutput is an output that carries an issuer's backing: the transit digest
+// that its settlement consumes, then the output's digest and ID.
+type preparedOutput [2*digestSize + idSize]byte
+
+func (o *preparedOutput) getTransit() *receipt.Digest { return (*receipt.Digest)(o[:]) }
+func (o *preparedOutput) getDigest() *receipt.Digest  { return (*receipt.Digest)(o[digestSize:]) }
+func (o *preparedOutput) getID() receipt.ID           { return receipt.ID(o[2*digestSize:]) }
+
+// preparedOutputs is a concatenation of preparedOutput values.
+type preparedOutputs []byte
+
+func (o preparedOutputs) appendOutput(transit, digest *receipt.Digest, id *receipt.ID) preparedOutputs {
+	return append(append(append(o, transit[:]...), digest[:]...), id[:]...)
+}
+
+func (o preparedOutputs) iterateOutputs(yield func(*preparedOutput) bool) {
+	for len(o) > 0 && yield((*preparedOutput)(o)) {
+		o = o[len(preparedOutput{}):]
+	}
+}
+
+// canPrepareSettle reports whether issuer may prepare the Settle that follows a message of
+// author. The output of a merge also depends on the states of other sources.
+func canPrepareSettle(export *message.Message, author, issuer label.LedgerID) bool {
+	destination := export.Order.Header.Destination
+	return export.Kind == message.KindExport && destination != author && destination != issuer && !export.Order.HasItemType(receipt.Merge)
+}
+
+// outputPreparer holds the buffers of appendOutputs.
+type outputPreparer struct {
+	states []receipt.State
+	queue  transition.DigestQueue
+}
+
+// appendOutputs appends the outputs of export that carry the backing of issuer, or none if one of their items is invalid.
+func (p *outputPreparer) appendOutputs(outputs preparedOutputs, export *message.Message, steps []transition.Step, issuer label.LedgerID) preparedOutputs {
+	start, outputCount := len(outputs), 0
+	for index := range steps {
+		outputCount += steps[index].Item.OutputCount()
+	}
+	outputs = slices.Grow(outputs, outputCount*len(preparedOutput{})) // The queue holds pointers into it.
+	defer p.queue.Flush()
+	for stepIndex := range steps {
+		step := &steps[stepIndex]
+		if !step.States[0].Backing.Contains(issuer) {
+			continue
+		}
+		var err error
+		p.states, err = receipt.ApplyDecodedItem(p.states[:0], export.OrderID, &export.Order.Header, step.Position.Item, step.Item, step.States)
+		if err != nil {
+			return outputs[:start]
+		}
+		for index := range p.states {
+			state := &p.states[index]
+			if state.Backing.Contains(issuer) {
+				outputs = outputs.appendOutput(&step.Produced[0], &receipt.Digest{}, &state.ID)
+				p.queue.AddState((*preparedOutput)(outputs[len(outputs)-len(preparedOutput{}):]).getDigest(), state)
+			}
+		}
+	}
+	return outputs
+}
