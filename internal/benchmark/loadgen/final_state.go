@@ -91,8 +91,7 @@ func (r *runner) planFinalReads(numbers []int64) (entries []finalEntry, entriesB
 		entries[index] = finalEntry{number: number, id: expected.state.ID}
 		var ledgers label.Set
 		if r.History != nil {
-			mask := uint64(expected.visited)
-			ledgers = label.NewBitmapSet(mask, mask, mask, mask).Intersect(label.NewRangeSet(len(entriesByLedger)))
+			ledgers = expected.visited
 		} else if expected.status == recordLive {
 			ledgers.Add(expected.state.Controller)
 		}

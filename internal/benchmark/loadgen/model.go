@@ -41,17 +41,6 @@ func (o *owner) ensureKey() *owner {
 	return o
 }
 
-// ledgerMask is a ledger set folded into 64 bits. It is exact for up to 64 ledgers.
-type ledgerMask uint64
-
-func foldSet(ledgers label.Set) ledgerMask {
-	var folded ledgerMask
-	for ledger := range ledgers.All() {
-		folded |= 1 << (ledger % 64)
-	}
-	return folded
-}
-
 // expectation is what a ledger must answer about one receipt.
 type expectation struct {
 	state     receipt.State
@@ -61,7 +50,7 @@ type expectation struct {
 	// consumer is the ledger that consumed the receipt, if status is recordConsumed.
 	consumer label.LedgerID
 	// visited holds the ledgers that the receipt and its ancestors reached.
-	visited ledgerMask
+	visited label.Set
 }
 
 // checkView returns an error unless view shows the expected state and a correct label.
@@ -74,9 +63,9 @@ func (e *expectation) checkView(view *message.ReceiptView) error {
 	}
 	graph, irremovable := view.Label.Ledgers(), e.state.Backing.Issuers()
 	irremovable.Add(e.state.Controller)
-	if !irremovable.IsSubsetOf(graph) || foldSet(graph.Union(view.Label.Removed)) != e.visited {
+	if !irremovable.IsSubsetOf(graph) || graph.Union(view.Label.Removed) != e.visited {
 		return fmt.Errorf("label of receipt %v is %v, expected ledgers %v with %v in the graph",
-			e.state.ID, view.Label, label.NewBitmapSet(uint64(e.visited)), irremovable)
+			e.state.ID, view.Label, e.visited, irremovable)
 	}
 	if !view.TaintedBy.IsEmpty() {
 		return fmt.Errorf("receipt %v is tainted by ledgers %v", e.state.ID, view.TaintedBy)
@@ -113,12 +102,12 @@ const (
 	statusMask = 1<<statusBits - 1
 )
 
-// record is an expectation in one cache line without pointers, which the garbage
+// record is an expectation without pointers, which the garbage
 // collector does not scan. The running task on its receipt has exclusive use of it.
 type record struct {
 	id      receipt.ID
 	origin  receipt.Origin
-	visited ledgerMask
+	visited label.Set
 	// quantity is 0 if the backing has several issuers and is in model.backings.
 	quantity uint64
 	// lastTaskID identifies the last unfinished task on the receipt, or is 0.

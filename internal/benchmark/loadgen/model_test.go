@@ -17,7 +17,7 @@ import (
 func TestCheckViewCatchesWrongAnswers(t *testing.T) {
 	expected := expectation{
 		state:   receipt.State{Kind: "copper/A", Backing: receipt.Backing{{Issuer: 0, Quantity: 5}}, Controller: 2, Version: 2},
-		visited: foldSet(label.NewSet(0, 1, 2)),
+		visited: label.NewSet(0, 1, 2),
 	}
 	for name, edit := range map[string]func(*message.ReceiptView){
 		"correct":            func(*message.ReceiptView) {},
@@ -28,6 +28,8 @@ func TestCheckViewCatchesWrongAnswers(t *testing.T) {
 		"omitted controller": func(view *message.ReceiptView) { view.Label.Removed = label.Set{} },
 		"removed issuer":     func(view *message.ReceiptView) { view.Label.Endorse(label.Set{}, 2) },
 		"unvisited ledger":   func(view *message.ReceiptView) { view.Label.AddLedger(3) },
+		"unvisited 64":       func(view *message.ReceiptView) { view.Label.AddLedger(64) },
+		"193 instead of 1":   func(view *message.ReceiptView) { view.Label.Removed = label.NewSet(193) },
 		"tainted":            func(view *message.ReceiptView) { view.TaintedBy.Add(0) },
 	} {
 		view := message.ReceiptView{Status: message.StatusActive, State: expected.state.Clone(), Label: label.New(1)}

@@ -114,7 +114,7 @@ func (r *runner) refreshInputs(current *task, index int) {
 		if err == nil {
 			if view.State.Version == expected.state.Version+1 {
 				expected.state.Version, expected.state.Origin = view.State.Version, view.State.Origin
-				expected.visited |= foldSet(label.NewSet(current.destination))
+				expected.visited.Add(current.destination)
 			}
 			err = expected.checkView(&view)
 		}
@@ -143,17 +143,17 @@ func (r *runner) applySavedOutcome(current *task, outcome *client.Outcome) error
 		return fmt.Errorf("the saved outcome has %d receipts, expected %d", len(views), expectedCount)
 	}
 	destination := current.destination
-	visited := foldSet(label.NewSet(destination))
+	visited := label.NewSet(destination)
 	if !isTransfer {
 		for index := range current.inputs {
-			visited |= current.inputs[index].visited
+			visited = visited.Union(current.inputs[index].visited)
 			r.model.retireRecord(current.records[index], retiredStatus, destination)
 		}
 	}
 	for index, stored := range current.records[len(current.records)-expectedCount:] {
 		expected := expectation{owner: current.newOwner, visited: visited}
 		if state := &expected.state; isTransfer {
-			*state, expected.visited = current.inputs[index].state, visited|current.inputs[index].visited
+			*state, expected.visited = current.inputs[index].state, visited.Union(current.inputs[index].visited)
 			state.Version, state.Owner, state.Controller, state.Origin = state.Version+1, expected.owner.publicKey, destination, outcome.OrderID.Origin()
 		} else {
 			*state = current.created[index]
