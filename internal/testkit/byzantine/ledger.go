@@ -132,7 +132,8 @@ func (d *dishonestLedger) SendMessage(to label.LedgerID, encoded []byte, urgent 
 		d.Output.SendMessage(to, encoded, urgent)
 		return
 	}
-	sent, _ := message.ParseMessage(encoded) // the honest ledger has just encoded it
+	sent, err := message.ParseMessage(encoded)
+	requireDecoded("an outgoing message", err)
 	switch {
 	case policy.IgnoreProbes && sent.Kind == message.KindProbeReply:
 		return
@@ -162,8 +163,10 @@ func (d *dishonestLedger) Send(to proof.ReplicaID, frame []byte) {
 	if frame[0] != replica.FrameDelivery {
 		return
 	}
-	switch delivery, err := proof.ParseDelivery(frame[1:]); {
-	case err != nil || delivery.Certified.Header.Height < settings.forkHeight:
+	delivery, err := proof.ParseDelivery(frame[1:])
+	requireDecoded("an outgoing delivery", err)
+	switch {
+	case delivery.Certified.Header.Height < settings.forkHeight:
 		d.Host.Send(to, frame)
 	case len(delivery.Batches) > 0 && delivery.Batches[0].Time <= settings.forkTime:
 		d.certifyDivergentHeader(&delivery.Certified)

@@ -92,6 +92,8 @@ func compressLie(encoded []byte) []byte {
 	return compressed.Bytes()
 }
 
+// extractLie panics if request has the marker and does not decode, because a test
+// whose lie is not told would pass without checking anything.
 func extractLie(request *message.Request) (lie Lie, found bool) {
 	if request.Kind != message.RequestRead || request.ReceiptIDs[0] != lieMarker {
 		return lie, false
@@ -101,9 +103,7 @@ func extractLie(request *message.Request) (lie Lie, found bool) {
 		encoded.Write(id[:])
 	}
 	decompressed, err := io.ReadAll(flate.NewReader(&encoded))
-	if err != nil {
-		return lie, false
-	}
+	requireDecoded("a lie", err)
 	reader := codec.NewReader(decompressed)
 	reader.Advance(lie.ForkVictims.DecodeAt(reader.Position()))
 	lie.Disclose = reader.ReadBool()
@@ -117,7 +117,15 @@ func extractLie(request *message.Request) (lie Lie, found bool) {
 		reader.Advance(lie.Messages[index].To.DecodeAt(reader.Position()))
 		lie.Messages[index].Encoded = reader.ReadBytes()
 	}
-	return lie, reader.Err() == nil
+	requireDecoded("a lie", reader.Finish())
+	return lie, true
+}
+
+// requireDecoded panics unless err, the result of decoding subject, is nil.
+func requireDecoded(subject string, err error) {
+	if err != nil {
+		panic(fmt.Errorf("cannot inject the fault, because %s does not decode: %w", subject, err))
+	}
 }
 
 func (p *Policy) appendTo(buffer []byte) []byte {

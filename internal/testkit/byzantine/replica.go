@@ -148,8 +148,12 @@ func (r *Replica) isWithheld(to proof.ReplicaID, frame []byte) bool {
 	return r.withheldKinds[to.Index]>>kind&1 != 0
 }
 
-// flipBit returns a copy of data with one bit inverted.
+// flipBit returns a copy of data with one bit inverted. A Lie that the replica forwards
+// stays intact, because its ledger would otherwise tell another lie or panic.
 func (r *Replica) flipBit(data []byte) []byte {
+	if bytes.Contains(data, lieMarker[:]) {
+		return data
+	}
 	altered := bytes.Clone(data)
 	altered[r.random.IntN(len(altered))] ^= 1 << r.random.IntN(8)
 	return altered
