@@ -121,6 +121,20 @@ func (r *Record) validate() error {
 			return fmt.Errorf("item has type %q and %d inputs, expected a transfer, merge, split or redeem with inputs",
 				item.Type, len(item.Inputs))
 		}
+		if err := validateLabels(item.Outputs); err != nil {
+			return err
+		}
+	}
+	return validateLabels(r.Receipts)
+}
+
+func validateLabels(views []Receipt) error {
+	for _, view := range views {
+		for _, ledger := range slices.Concat(view.Ledgers, view.Removed) {
+			if ledger < 0 || ledger >= label.MaxLedgers {
+				return fmt.Errorf("label of receipt %v has ledger %d, expected 0 to %d", view.ID, ledger, label.MaxLedgers-1)
+			}
+		}
 	}
 	return nil
 }

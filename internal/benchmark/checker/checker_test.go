@@ -174,7 +174,11 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 }
 
 func TestInvalidHistoryIsAnError(t *testing.T) {
-	for _, text := range []string{"", "{", `{"op":"read"}`, `{"type":"order"}`, `{"type":"read","start_us":2,"end_us":1}`} {
+	for _, text := range []string{
+		"", "{", `{"op":"read"}`, `{"type":"order"}`, `{"type":"read","start_us":2,"end_us":1}`,
+		`{"type":"read","receipts":[{"ledgers":[256]}]}`,
+		`{"type":"order","outcome":"SAVED","items":[{"type":"transfer","inputs":[{}],"outputs":[{"removed":[-1]}]}]}`,
+	} {
 		if _, err := checkEncoded([]byte(text)); !errors.Is(err, calllog.ErrInvalidHistory) {
 			t.Errorf("history %q: error is %v, expected ErrInvalidHistory", text, err)
 		}
