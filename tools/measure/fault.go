@@ -113,7 +113,10 @@ type processFault struct {
 }
 
 func (f processFault) runScenario(ctx context.Context, n *network, p parameters, result *summary) (err error) {
-	fault := chaos.Fault{Kind: f.kind, Target: f.target, Peers: f.peers, CPUPercent: p.cpuPercent}
+	fault := chaos.Fault{Kind: f.kind, Target: f.target, Peers: f.peers}
+	if f.kind == chaos.SlowCPU {
+		fault.CPUPercent = p.cpuPercent
+	}
 	fault.Delay.Duration = cmp.Or(time.Duration(p.delayMilliseconds)*time.Millisecond, f.delay)
 	if slices.Contains([]chaos.Kind{chaos.Kill, chaos.Stop, chaos.Wipe}, f.kind) {
 		p.faultSeconds = cmp.Or(p.faultSeconds, downtimeSeconds)

@@ -2,6 +2,8 @@ package chaos
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/label"
@@ -9,7 +11,7 @@ import (
 )
 
 // AttachCluster returns a Cluster of an existing devnet, whose replicas may run any tessera
-// binary. Faults of links, disks and clocks affect only the ledgers given to SetInjector.
+// binary. Faults of links, disks and clocks can target only the ledgers given to SetInjector.
 func AttachCluster(network *devnet.Network) *Cluster {
 	cluster := &Cluster{Network: network}
 	for _, id := range network.ListReplicas() {
@@ -37,6 +39,14 @@ func (c *Cluster) SetInjector(ctx context.Context, ledger label.LedgerID, path s
 		if err := c.waitForReplicas(ctx, []proof.ReplicaID{current.id}); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// checkInjector returns an error unless current runs in a binary that follows its conditions.
+func (c *Cluster) checkInjector(current *process) error {
+	if current.injectorPath == "" && !slices.Equal(c.ReplicaArguments, []string{replicaCommandName}) {
+		return fmt.Errorf("%w: replica %v does not run in tessera-chaos, so the fault would have no effect", ErrInvalidSchedule, current.id)
 	}
 	return nil
 }

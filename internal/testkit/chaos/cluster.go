@@ -107,18 +107,34 @@ func (c *Cluster) resolveFault(ctx context.Context, fault Fault) (*activeFault, 
 	return resolved, err
 }
 
-// InjectFault starts fault now, whatever its At and Duration, and returns the function that ends it.
+// InjectFault starts fault now, whatever its At and Duration. Once it is in force, InjectFault
+// returns the function that ends it. A fault that would have no effect is an error.
 func (c *Cluster) InjectFault(ctx context.Context, fault Fault) (endFault func() error, err error) {
+	if fault.Kind == DishonestLedger {
+		return nil, fmt.Errorf("%w: fault %s runs only in a schedule", ErrInvalidSchedule, fault.Kind)
+	}
+	if err := fault.validate(len(c.Manifest.Ledgers)); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidSchedule, err)
+	}
 	resolved, err := c.resolveFault(ctx, fault)
 	if err != nil {
 		return nil, err
 	}
-	return func() error { return c.endFault(resolved) }, c.beginFault(resolved)
+	err = c.beginFault(resolved)
+	if err == nil && fault.Kind.needsInjector() {
+		err = c.waitUntilLoaded(ctx)
+	}
+	return func() error { return c.endFault(resolved) }, err
 }
 
 func (c *Cluster) beginFault(fault *activeFault) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if fault.Kind.needsInjector() {
+		if err := c.visitTargets(fault, c.checkInjector); err != nil {
+			return err
+		}
+	}
 	c.detectExits()
 	c.active = append(c.active, fault)
 	if err := c.reconcileProcesses(); err != nil || fault.Kind != StaleDisk {

@@ -100,8 +100,10 @@ func (c *Cluster) updateConditions(ctx context.Context, update func(common *cond
 	return c.waitUntilLoaded(ctx)
 }
 
-// waitUntilLoaded returns once each replica that is not killed has loaded its current conditions.
+// waitUntilLoaded returns once each replica that can load its current conditions has done so.
 func (c *Cluster) waitUntilLoaded(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	remaining := c.processes
@@ -109,10 +111,14 @@ func (c *Cluster) waitUntilLoaded(ctx context.Context) error {
 		for ; len(remaining) > 0; remaining = remaining[1:] {
 			var loaded conditions
 			current := remaining[0]
+			hasExited := current.state.IsDiskFull && c.FindPID(current.id) == 0
+			if current.state.isStopped || current.state.isPaused || hasExited || c.checkInjector(current) != nil {
+				continue
+			}
 			if err := readJSONFile(getConditionsPath(c.ConfigPath(current.id))+loadedSuffix, &loaded); err != nil {
 				return err
 			}
-			if !current.state.isStopped && !reflect.DeepEqual(loaded, current.state.conditions) {
+			if !reflect.DeepEqual(loaded, current.state.conditions) {
 				return fmt.Errorf("replica %v has not loaded its conditions", current.id)
 			}
 		}

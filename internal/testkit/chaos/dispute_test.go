@@ -114,7 +114,6 @@ func injectAndWait(t *testing.T, cluster *Cluster, fault Fault) (endFault func()
 	t.Helper()
 	end, err := cluster.InjectFault(t.Context(), fault)
 	expectNoError(t, err)
-	expectNoError(t, cluster.waitUntilLoaded(t.Context()))
 	return func() { expectNoError(t, end()) }
 }
 

@@ -3,6 +3,7 @@ package chaos
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -68,6 +69,11 @@ var toleratedKinds = slices.Concat(randomKinds, []Kind{Stop, SlowCPU})
 func (k Kind) losesData() bool    { return k == Wipe || k == StaleDisk || k == CorruptLog }
 func (k Kind) affectsLinks() bool { return k == Partition || k == FrameLoss || k == Delay }
 
+// needsInjector reports whether the fault takes effect inside its targets' processes.
+func (k Kind) needsInjector() bool {
+	return k.affectsLinks() || slices.Contains([]Kind{SlowNetwork, SlowDisk, DiskFull, ClockSkew, LyingReplica}, k)
+}
+
 // Duration is a time.Duration whose JSON form is a string such as "1.5s".
 type Duration struct{ time.Duration }
 
@@ -110,14 +116,19 @@ func (f Fault) String() string {
 	return string(line)
 }
 
+func (f *Fault) validateTimes() error {
+	if f.At.Duration < 0 || f.Duration.Duration <= 0 {
+		return fmt.Errorf("at is %v and duration is %v, expected a non-negative and a positive value", f.At, f.Duration)
+	}
+	return nil
+}
+
 func (f *Fault) validate(ledgerCount int) error {
 	switch {
 	case f.Kind != DishonestLedger && !slices.Contains(toleratedKinds, f.Kind):
 		return fmt.Errorf("fault is %q, expected %s or one of %v", f.Kind, DishonestLedger, toleratedKinds)
 	case (f.Kind == DishonestLedger) != (lieScripts[f.Lie] != nil):
 		return fmt.Errorf("fault dishonest_ledger, and no other, needs a lie from %v", slices.Sorted(maps.Keys(lieScripts)))
-	case f.At.Duration < 0 || f.Duration.Duration <= 0:
-		return fmt.Errorf("at is %v and duration is %v, expected a non-negative and a positive value", f.At, f.Duration)
 	case (f.Kind == Delay || f.Kind == SlowDisk) != (f.Delay.Duration > 0):
 		return errors.New("faults delay and slow_disk, and no others, need a positive delay")
 	case (f.Kind == FrameLoss) != (f.LossPercent > 0) || f.LossPercent > 100:
@@ -194,7 +205,7 @@ func ReadSchedule(input io.Reader, ledgerCount int) ([]Fault, error) {
 			err = errors.New("expected one fault per line")
 		}
 		if err == nil {
-			err = fault.validate(ledgerCount)
+			err = cmp.Or(fault.validate(ledgerCount), fault.validateTimes())
 		}
 		if err != nil {
 			return nil, fmt.Errorf("%w: line %d: %w", ErrInvalidSchedule, lineNumber, err)

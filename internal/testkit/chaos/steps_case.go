@@ -163,7 +163,7 @@ func (r *stepRun) failAtStep(ctx context.Context) error {
 	if err := sleepFor(ctx, r.holdTime); err != nil {
 		return err
 	}
-	endFault, err := r.injectFault(ctx, Fault{Kind: r.fault, Target: selectLedger(point.Ledger)})
+	endFault, err := r.cluster.InjectFault(ctx, Fault{Kind: r.fault, Target: selectLedger(point.Ledger)})
 	if err != nil {
 		return err
 	}
@@ -189,15 +189,6 @@ func (r *stepRun) failAtStep(ctx context.Context) error {
 	return endFault()
 }
 
-// injectFault returns once fault is in force in every replica.
-func (r *stepRun) injectFault(ctx context.Context, fault Fault) (endFault func() error, err error) {
-	endFault, err = r.cluster.InjectFault(ctx, fault)
-	if err != nil {
-		return nil, err
-	}
-	return endFault, r.cluster.waitUntilLoaded(ctx)
-}
-
 func (r *stepRun) runToBreakpoint(ctx context.Context, point *breakpoint) error {
 	err := r.cluster.updateConditions(ctx, func(common *conditions) { common.Breakpoint = point })
 	if err != nil || r.phase == phaseUnsubmitted {
@@ -217,7 +208,7 @@ func (r *stepRun) runToBreakpoint(ctx context.Context, point *breakpoint) error 
 // submitWithLateExport lets the deadline pass once only the last input's Export to the destination is outstanding.
 func (r *stepRun) submitWithLateExport(ctx context.Context) error {
 	lateSource := r.order.InputStates[len(r.order.InputStates)-1].Controller
-	endFault, err := r.injectFault(ctx, Fault{Kind: Partition, Target: selectLedger(lateSource), Peers: selectLedger(stepDestination)})
+	endFault, err := r.cluster.InjectFault(ctx, Fault{Kind: Partition, Target: selectLedger(lateSource), Peers: selectLedger(stepDestination)})
 	if err != nil {
 		return err
 	}

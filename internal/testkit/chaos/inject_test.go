@@ -1,0 +1,39 @@
+package chaos
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/devnet"
+)
+
+func TestFaultWithoutEffectIsRefused(t *testing.T) {
+	network, err := devnet.Create(t.TempDir(), devnet.Options{LedgerCount: 2})
+	expectNoError(t, err)
+	network.Executable = "/bin/true"
+	for cause, fault := range map[string]Fault{
+		`fault is "crash"`:              {Kind: "crash", Target: "0"},
+		"need a positive delay":         {Kind: SlowDisk, Target: "0"},
+		"unknown behavior":              {Kind: LyingReplica, Target: "0/1", Behavior: "stale_read"},
+		"runs only in a schedule":       {Kind: DishonestLedger, Target: "1", Lie: "fork"},
+		"does not run in tessera-chaos": {Kind: Delay, Target: "0", Delay: Duration{time.Second}},
+	} {
+		_, err := AttachCluster(network).InjectFault(t.Context(), fault)
+		if !errors.Is(err, ErrInvalidSchedule) || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%v: error is %v, expected %q", fault, err, cause)
+		}
+	}
+}
+
+func TestInjectedFaultIsInForceOnReturn(t *testing.T) {
+	cluster, _ := startScript(t)
+	_, err := cluster.InjectFault(t.Context(), Fault{Kind: ClockSkew, Target: "0/1", Offset: Duration{time.Millisecond}})
+	expectNoError(t, err)
+	var loaded conditions
+	expectNoError(t, readJSONFile(getConditionsPath(cluster.ConfigPath(cluster.ListReplicas()[1]))+loadedSuffix, &loaded))
+	if loaded.ClockOffset != time.Millisecond {
+		t.Errorf("the replica has loaded the clock offset %v, expected 1ms", loaded.ClockOffset)
+	}
+}
