@@ -13,16 +13,17 @@ Once, and then copy PLAN_DIRECTORY to every host:
 
 On all replica hosts at once:
   start PLAN_DIRECTORY WORK_DIRECTORY OUTPUT_DIRECTORY HOST [FLAG of 'devnet up']...
-      Starts or restarts HOST's replicas, and samples their metrics every second.
+      Starts or restarts HOST's replicas, samples their metrics every second, and records their phases.
   stop PLAN_DIRECTORY WORK_DIRECTORY OUTPUT_DIRECTORY HOST
 
 On each load host, with PART from 0 to PART_COUNT - 1:
   trace PLAN_DIRECTORY WORK_DIRECTORY PART PART_COUNT [FLAG of 'bench generate']...
   load PLAN_DIRECTORY WORK_DIRECTORY OUTPUT_DIRECTORY PART START_UNIX_SECONDS [FLAG of 'bench run']...
 
-Once, with the load hosts' output directories below RESULT_DIRECTORY:
+Once, with the hosts' output directories below RESULT_DIRECTORY:
   report PLAN_DIRECTORY RESULT_DIRECTORY [--json]
-      Combines the results, and checks the files named history-*.jsonl if there are any.
+      Combines the results, and checks the files named history-*.jsonl if there are any. If the replica hosts'
+      output directories are there too, it writes where the time went to phases.md and phases.json.
 USAGE
   exit 2
 }
@@ -97,15 +98,19 @@ format_samples() {
 
 sample_host() {
   local profile=$1 output_directory=$2 host=$3 address urls=()
+  "$plan_directory/tessera" --dir "$profile" bench record --host "$host" --output "$output_directory/recording-$host-$(date +%s)" &
+  local recorder_pid=$!
   for address in $(list_status_field monitor_address <"$profile/status.json"); do urls+=("http://$address/metrics"); done
   while [[ -f $profile/sampler && $(<"$profile/sampler") == "$$" ]]; do
     sleep 1 &
+    local sleep_pid=$!
     # A replica that is down has no sample.
     { curl --silent --noproxy '*' --max-time 3 --write-out '\nEND\n' "${urls[@]}" || true; } | format_samples >>"$output_directory/metrics-$host.jsonl"
     if [[ -r /proc/stat ]]; then echo "$(date +%s) $(head -1 /proc/stat)" >>"$output_directory/cpu-$host.txt"; fi
     copy_logs "$profile" "$output_directory"
-    wait
+    wait $sleep_pid
   done
+  kill $recorder_pid
 }
 
 stop_host() {
@@ -130,6 +135,9 @@ generate_trace_part() {
 run_load() {
   local work_directory=$1 output_directory=$2 part=$3 start_time=$4
   mkdir -p "$output_directory"
+  "$plan_directory/tessera" --dir "$plan_directory/profile" bench record --host "load-$part" --output "$output_directory/load-recording-$part" &
+  load_recorder_pid=$!
+  trap 'kill "$load_recorder_pid"' EXIT
   run_tessera --dir "$plan_directory/profile" bench run --trace "$work_directory/part-$part.jsonl" --start-at "$start_time" \
     --partial-result "$output_directory/result-$part" --json "${@:5}" 2>&1 >"$output_directory/report-$part.json" |
     tee "$output_directory/load-$part.log" >&2
@@ -142,6 +150,11 @@ combine_results() {
   local exit_code=0
   run_tessera bench combine "${results[@]}" "${@:2}" || exit_code=$?
   if ((${#histories[@]} > 0)); then run_tessera check "${histories[@]}" "${@:2}"; fi
+  if [[ -n $(find "$result_directory" -type f -name 'recording-*') ]]; then
+    local recordings=()
+    while IFS= read -r path; do recordings+=(--recording "$path"); done < <(find "$result_directory" -type f \( -name 'recording-*' -o -name 'load-recording-*' \))
+    run_tessera bench phases --output-prefix "$result_directory/phases" "${recordings[@]}" "${results[@]}" >/dev/null
+  fi
   return $exit_code
 }
 

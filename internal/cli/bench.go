@@ -19,7 +19,8 @@ func init() { registerCommand(newBenchCommand) }
 
 func newBenchCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{Use: "bench", Short: "Generate and replay benchmark traces"}
-	command.AddCommand(newBenchGenerateCommand(env), newBenchRunCommand(env), newBenchSplitCommand(env), newBenchCombineCommand(env), newBenchAgeCommand(env))
+	command.AddCommand(newBenchGenerateCommand(env), newBenchRunCommand(env), newBenchSplitCommand(env), newBenchCombineCommand(env), newBenchAgeCommand(env),
+		newBenchRecordCommand(env), newBenchPhasesCommand(env))
 	return command
 }
 

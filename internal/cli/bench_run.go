@@ -61,6 +61,7 @@ func newBenchRunCommand(env *environment) *cobra.Command {
 	flags.BoolVar(&run.options.Probes, "probes", false, "add racing reads and double-spend attempts to the history")
 	flags.BoolVar(&run.options.Confirmed, "confirmed", false, "transfer in confirmed mode")
 	flags.BoolVar(&run.options.DropShed, "drop-shed", false, "drop an operation that is rejected as overloaded, instead of retrying it")
+	flags.BoolVar(&run.options.SampleAll, "sample-all", false, "trace every order for 'tessera bench phases'; it costs 64 hashes per order")
 	flags.DurationVar(&run.options.Deadline, "deadline", loadgen.DefaultDeadline, "lifetime of each order")
 	flags.DurationVar(&run.options.StallTimeout, "timeout", loadgen.DefaultStallTimeout, "fail if no operation finishes for this long")
 	flags.StringSliceVar(&run.excludedLedgers, "exclude-ledger", nil, "also report the transfers that avoid this ledger, and the others, separately")

@@ -72,6 +72,7 @@ func (a application) RevertBlock() { a.engine.RevertBlock() }
 func (a application) CommitBlock(block *consensus.Block, certified *proof.CertifiedHeader) (progress consensus.Progress) {
 	result, now := a.engine.Uncommitted(), a.loop.Now()
 	inputs, events := result.Inputs, result.Events
+	a.traceCommit(block, result)
 	a.pool.MarkCommitted(a.engine.Ledger().ListExecutedRequests(inputs.Requests))
 	progress.QuotaCount = a.monitor.RecordBlock(now, inputs.Deliveries)
 	a.chargeReserve(block, inputs)

@@ -13,6 +13,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/statesync"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
+	"github.com/tevora-clearing/tessera/internal/replica/tracing"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/signing"
 )
@@ -45,6 +46,8 @@ type Config struct {
 	// ConfirmedTime, unless nil, holds the latest receipt.Timestamp at which the clock was
 	// trusted. The host keeps it across restarts, and sets it when the operator confirms the clock.
 	ConfirmedTime *atomic.Int64
+	// Trace, unless nil, receives the times of blocks and of sampled orders.
+	Trace *tracing.Buffer
 	// Logger may be nil.
 	Logger  *slog.Logger
 	Options Options

@@ -80,6 +80,7 @@ type Replica struct {
 	view                             uint64
 	comparedManifests                manifestPair
 	usedReserveBytes                 int
+	tracedSends                      tracedSends
 	// counters holds those that no component counts.
 	counters Counters
 }

@@ -49,7 +49,7 @@ func New(config Config, host Host, store Store, now clock.Reading) (*Replica, er
 	})
 	r.endpoint = channel.NewEndpoint(channel.Config{
 		ID: config.ID, Keyring: config.Keyring, State: r.engine.Channels(),
-		FrameKind: FrameDelivery, Send: host.Send, RunParallel: host.RunParallel, WallTime: r.loop.WallTime,
+		FrameKind: FrameDelivery, Send: r.sendDelivery, RunParallel: host.RunParallel, WallTime: r.loop.WallTime,
 	})
 	r.snapshotter = statesync.NewSnapshotter(r.loop, statesync.SnapshotterConfig{
 		Source: r.engine, Store: store, Keyring: config.Keyring, GetOldestNeededHeight: r.engine.Ledger().OldestNeededHeight, SaveHeads: r.heads.Save,

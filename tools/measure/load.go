@@ -101,7 +101,7 @@ func (n *network) runLoad(ctx context.Context, load workload.Parameters, result 
 		return nil, err
 	}
 	defer trace.Close()
-	stopSampling := n.startSampling(ctx)
+	stopSampling, finishRecording := n.startSampling(ctx), n.startPhaseRecording(ctx, result.Scenario)
 	// A failed disturbance ends the generator, which might otherwise wait for a network that is down.
 	disturbance, generatorContext := errgroup.WithContext(ctx)
 	var initialViews int
@@ -115,7 +115,7 @@ func (n *network) runLoad(ctx context.Context, load workload.Parameters, result 
 		})
 	})
 	samples := stopSampling()
-	err = errors.Join(err, disturbance.Wait())
+	err = errors.Join(err, disturbance.Wait(), finishRecording(output))
 	if output == nil {
 		return nil, err
 	}

@@ -13,6 +13,8 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
@@ -34,6 +36,7 @@ var (
 	runFlags        = flag.String("run-flags", "", "further flags of 'bench run'")
 	reportPath      = flag.String("report", "", "also write the whole report of the last 'bench run' to this file")
 
+	phasesDirectory  = flag.String("phases", "", "write where each scenario's time went to SCENARIO.md and SCENARIO.json in this directory")
 	timelinePath     = flag.String("timeline", "", "append a CSV time series of each replay to this file")
 	timelineInterval = flag.Duration("timeline-interval", sampleInterval, "approximate time per row of -timeline")
 )
@@ -75,6 +78,13 @@ func runScenarios(ctx context.Context, arguments []string, output io.Writer) (er
 	defer func() { err = errors.Join(err, n.stopProcesses()) }()
 	if err := n.startProcesses(ctx, directory); err != nil {
 		return fmt.Errorf("start the devnet: %w", err)
+	}
+	// Only lookups needs this order. Without it, measure needs no SDK that matches the binary.
+	if slices.ContainsFunc(steps, func(next step) bool { return strings.HasPrefix(next.text, "lookups") }) {
+		n.firstOrder, err = n.createLookupTarget(ctx)
+		if err != nil {
+			return fmt.Errorf("submit the first order: %w", err)
+		}
 	}
 	for _, next := range steps {
 		if err := n.SetInjector(ctx, busiestLedger, next.injectorPath); err != nil {

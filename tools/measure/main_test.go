@@ -3,13 +3,17 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/benchmark/loadgen"
+	"github.com/tevora-clearing/tessera/internal/benchmark/phases"
 )
 
 func TestInvalidScenarioNamesTheCause(t *testing.T) {
@@ -20,6 +24,7 @@ func TestInvalidScenarioNamesTheCause(t *testing.T) {
 		"readers:feeds=-1":              "non-negative",
 		"slow-cpu-leader:cpu-percent=0": "cpu-percent is 0",
 		"short-disk":                    "-may-fill-disk",
+		"idle-chain:sales=0":            "sales is 0",
 		"overload":                      "capacity",
 		"slow-disk-leader":              "tessera-chaos",
 	} {
@@ -52,16 +57,46 @@ func TestStalledSecondIsNotNormal(t *testing.T) {
 	}
 }
 
-func TestScenariosShareOneNetwork(t *testing.T) {
+func buildBinaries(t *testing.T) {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("starts replica processes")
 	}
 	*parentDirectory = t.TempDir()
+	*binaryPath = filepath.Join(*parentDirectory, "tessera")
 	built, err := exec.CommandContext(t.Context(), "go", "build", "-o", *parentDirectory, "../../cmd/...").CombinedOutput()
 	if err != nil {
 		t.Fatalf("go build: %v\n%s", err, built)
 	}
-	*binaryPath, *ledgerCount, *receiptCount, *defaultRate, *defaultSeconds = filepath.Join(*parentDirectory, "tessera"), 2, 5000, 100, 3
+}
+
+func TestIdleChainIsTracedThroughAllFourBlocks(t *testing.T) {
+	buildBinaries(t)
+	*ledgerCount, *phasesDirectory = 3, t.TempDir()
+	t.Cleanup(func() { *phasesDirectory = "" })
+	var output bytes.Buffer
+	if err := runScenarios(t.Context(), []string{"idle-chain:sales=4"}, &output); err != nil || !strings.Contains(output.String(), `"sales":4`) {
+		t.Fatalf("output is %s with error %v, expected 4 sales", &output, err)
+	}
+	var report phases.Report
+	encoded, err := os.ReadFile(filepath.Join(*phasesDirectory, "idle-chain.json"))
+	err = errors.Join(err, json.Unmarshal(encoded, &report))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.TracedOrders != 4 || len(report.Machines) != 1 || report.Machines[0].Cores == 0 || len(report.Replicas) == 0 {
+		t.Errorf("expected 4 traced orders, a machine and replicas in:\n%s", encoded)
+	}
+	for _, name := range []string{"source block", "reserve block", "destination block", "register block", "outcome"} {
+		if !slices.ContainsFunc(report.Phases, func(row phases.PhaseFigures) bool { return row.Name == name && row.OrderPercent == 100 && row.P50 > 0 }) {
+			t.Errorf("expected phase %q for every order in:\n%s", name, encoded)
+		}
+	}
+}
+
+func TestScenariosShareOneNetwork(t *testing.T) {
+	buildBinaries(t)
+	*ledgerCount, *receiptCount, *defaultRate, *defaultSeconds = 2, 5000, 100, 3
 	arguments := []string{
 		"age:ids=2000", "slow-disk-leader", "slow-cpu-leader", "overload:capacity=100,normal-seconds=1",
 		"readers:feeds=2,baskets=1,key-queries=1", "lookups", "gateway:connections=2,seconds=1", "gateway-batch:chains=2",

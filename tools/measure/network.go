@@ -74,8 +74,7 @@ func (n *network) startProcesses(ctx context.Context, parent string) error {
 	}
 	opened.Executable = *binaryPath
 	n.Cluster = chaos.AttachCluster(opened)
-	n.firstOrder, err = n.createLookupTarget(ctx)
-	return err
+	return nil
 }
 
 func (n *network) stopProcesses() error {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/tevora-clearing/tessera/internal/benchmark/phases"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -37,8 +38,8 @@ type sample struct {
 	diskBytes map[string]int64
 
 	// These are read only for a timeline.
-	machine       counters
-	busiestLedger [proof.ReplicaCount]counters
+	machine       phases.Counters
+	busiestLedger [proof.ReplicaCount]phases.Counters
 }
 
 // processUsage holds the cumulative counters of one process.
@@ -59,7 +60,7 @@ func (n *network) startSampling(ctx context.Context) func() []sample {
 		for timing.Sleep(ctx, sampleInterval) {
 			current := sampleProcesses(usageByPID)
 			if *timelinePath != "" {
-				current.machine, current.busiestLedger = readMachineCounters(n.Directory), n.scrapeBusiestLedger(ctx)
+				current.machine, current.busiestLedger = phases.ReadMachineCounters(n.Directory), n.scrapeBusiestLedger(ctx)
 			}
 			current.diskBytes = measureDisk(n.Directory)
 			samples = append(samples, current)

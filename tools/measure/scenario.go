@@ -24,6 +24,7 @@ type parameters struct {
 	feedCount, scanCount            int
 	keyQueryCount, basketCount      int
 	chainCount, hopCount            int
+	saleCount                       int
 	connectionCount                 int
 	strandedCount                   int
 	freeMiB, consumedIDCount        int
@@ -49,12 +50,14 @@ func newParameterSet(p *parameters) *flag.FlagSet {
 	set.IntVar(&p.strandedCount, "stranded", 1_000_000, "retire: receipts at the retired ledger")
 	set.IntVar(&p.chainCount, "chains", 100_000, "gateway-batch: receipts in the file")
 	set.IntVar(&p.hopCount, "hops", 3, "gateway-batch: sales of each receipt")
+	set.IntVar(&p.saleCount, "sales", 500, "idle-chain: dependent sales")
 	return set
 }
 
 var scenarios = map[string]scenario{
 	"retire":        runRetirement,
 	"steady":        runSteady,
+	"idle-chain":    runIdleChain,
 	"search":        runSearch,
 	"age":           runAging,
 	"lookups":       runLookups,
@@ -118,6 +121,8 @@ func parseSteps(arguments []string) (steps []step, err error) {
 		case err != nil:
 		case name == "short-disk" && !*mayFillDisk:
 			err = errors.New("it fills the file system of -directory, so it needs -may-fill-disk")
+		case name == "idle-chain" && (*ledgerCount < minChainLedgerCount || p.saleCount == 0):
+			err = fmt.Errorf("-ledgers is %d and sales is %d, expected at least %d and 1", *ledgerCount, p.saleCount, minChainLedgerCount)
 		case selectInjector(name) != "":
 			_, err = os.Stat(selectInjector(name))
 		case name == "overload" && p.capacity == 0 && !followsSearch:

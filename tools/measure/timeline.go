@@ -5,10 +5,10 @@ import (
 	"errors"
 	"math"
 	"os"
-	"strconv"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/benchmark/loadgen"
+	"github.com/tevora-clearing/tessera/internal/benchmark/phases"
 )
 
 // interval is the time between two samples.
@@ -19,25 +19,16 @@ type interval struct {
 	endSecond float64
 }
 
-// computeGrowth returns zero if a reading is absent, or if a restart has reset the counter.
-func computeGrowth(first, last counters, name string) float64 {
-	initial, found := first[name]
-	if !found {
-		return 0
-	}
-	return max(last[name]-initial, 0)
-}
-
 func (i interval) getSeconds() float64 { return i.last.time.Sub(i.first.time).Seconds() }
 
 func (i interval) computeMachineRate(name string) float64 {
-	return computeGrowth(i.first.machine, i.last.machine, name) / i.getSeconds()
+	return phases.ComputeGrowth(i.first.machine, i.last.machine, name) / i.getSeconds()
 }
 
 // computeLedgerRate returns the highest rate among the replicas of the busiest ledger.
 func (i interval) computeLedgerRate(name string) (rate float64) {
 	for index, first := range i.first.busiestLedger {
-		rate = max(rate, computeGrowth(first, i.last.busiestLedger[index], name)/i.getSeconds())
+		rate = max(rate, phases.ComputeGrowth(first, i.last.busiestLedger[index], name)/i.getSeconds())
 	}
 	return rate
 }
@@ -58,7 +49,7 @@ func (i interval) listCells() []timelineCell {
 		{"system_cores", machine("system")},
 		{"idle_cores", machine("idle")},
 		{"steal_cores", machine("steal")},
-		{"generator_cores", computeGrowth(i.first.cpuSeconds, i.last.cpuSeconds, generatorRole) / i.getSeconds()},
+		{"generator_cores", phases.ComputeGrowth(i.first.cpuSeconds, i.last.cpuSeconds, generatorRole) / i.getSeconds()},
 		{"cpu_pressure_percent", 100 * machine("cpu_pressure")},
 		{"io_pressure_percent", 100 * machine("io_pressure")},
 		{"memory_pressure_percent", 100 * machine("memory_pressure")},
@@ -78,14 +69,6 @@ func (i interval) listCells() []timelineCell {
 	}
 }
 
-// formatCell keeps one decimal below 10.
-func formatCell(value float64) string {
-	if value >= 10 {
-		value = math.Round(value)
-	}
-	return strconv.FormatFloat(math.Round(value*10)/10, 'f', -1, 64)
-}
-
 // buildTimeline returns a header, and a row for each interval of the timed part.
 func buildTimeline(output *generatorOutput, samples []sample, length time.Duration) [][]string {
 	timed, step := output.selectTimedSamples(samples), max(int(length/sampleInterval), 1)
@@ -102,7 +85,7 @@ func buildTimeline(output *generatorOutput, samples []sample, length time.Durati
 		}
 		var row []string
 		for _, cell := range current.listCells() {
-			row = append(row, formatCell(cell.value))
+			row = append(row, phases.FormatNumber(cell.value))
 		}
 		rows = append(rows, row)
 	}

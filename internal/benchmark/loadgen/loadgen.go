@@ -47,6 +47,8 @@ type Options struct {
 	// DropShed drops a timed operation that fails with client.ErrOverloaded, and those that need its outputs,
 	// so that a burst above the capacity leaves no backlog in the generator.
 	DropShed bool
+	// SampleAll makes the replicas trace every order, for a run with too few orders for a sample.
+	SampleAll bool
 	// Deadline is the lifetime of each order. An expired order is retried as a new one.
 	Deadline time.Duration
 	// StallTimeout ends the run if operations are outstanding and none finishes for this long.

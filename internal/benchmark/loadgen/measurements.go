@@ -28,6 +28,8 @@ type sample struct {
 	inputCount          int
 	latency, lag        time.Duration
 	isFailed            bool
+	// order is nil unless the operation is sampled.
+	order *SampledOrder
 }
 
 func (s *Series) addSample(added *sample) {
@@ -77,6 +79,9 @@ type Measurements struct {
 	MaxRelatedGap   time.Duration  `json:"max_related_gap_ns"`
 	lastRelatedEnd  time.Time
 
+	// SampledOrders is not summed over generators.
+	SampledOrders []*SampledOrder `json:"sampled_orders,omitempty"`
+
 	RetryCounts      map[string]int `json:"retry_counts"`
 	SetupRetryCounts map[string]int `json:"setup_retry_counts"`
 	MaxLabelEntries  int            `json:"max_label_entries"`
@@ -96,6 +101,9 @@ func (m *Measurements) addSample(end time.Time, added *sample, excluded label.Se
 	m.ByType.getSeries(added.operationType).addSample(added)
 	if added.source == added.destination {
 		return
+	}
+	if added.order != nil && len(m.SampledOrders) < maxSampledOrders {
+		m.SampledOrders = append(m.SampledOrders, added.order)
 	}
 	second := int(end.Sub(m.Start) / time.Second)
 	m.ByLedger.getSeries(int(added.source)).addSample(added)

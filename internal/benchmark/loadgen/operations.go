@@ -54,6 +54,7 @@ func (w *worker) startTasks(tasks []*task) {
 	}
 	for _, signed := range w.attempts {
 		w.sendReadProbes(signed.task, maxProbeDelay*time.Duration(signed.request.ID[31])/255)
+		signed.task.recordSubmission(&signed.request.ID)
 		w.submitRequest(signed.request, signed.task.onOutcome)
 	}
 }
@@ -192,6 +193,7 @@ func (r *runner) buildOrder(current *task, request *client.Request) (err error) 
 		order.Header.Mode = order.DefaultMode()
 	}
 	request.ID = request.ComputeID(r.client.Network())
+	r.maybeForceSample(request)
 	if current.operationType != workload.Transfer {
 		current.created, err = receipt.ApplyOrder(request.ID, order, states)
 	}

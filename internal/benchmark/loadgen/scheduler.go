@@ -252,6 +252,7 @@ func (r *runner) finishTask(finished *task, err error) {
 	}
 	r.runningCount.Add(-int64(finished.countLines()))
 	measured := finished.buildSample(now, err)
+	measured.order = finished.finishSampledOrder(&measured)
 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

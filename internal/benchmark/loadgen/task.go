@@ -55,6 +55,8 @@ type task struct {
 	firstNumber  [1]int64
 	splitOutputs []workload.SplitOutput
 	retryCount   int
+	// sampledOrder is nil unless the replicas trace the current attempt.
+	sampledOrder *SampledOrder
 }
 
 func (r *runner) allocateTask() *task {

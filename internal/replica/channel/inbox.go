@@ -258,3 +258,16 @@ func (e *Endpoint) pruneQueues(now clock.Instant) {
 func (e *Endpoint) OldestPending() (since clock.Instant, found bool) {
 	return e.pendingSince, e.pendingSince != clock.Never
 }
+
+// FindArrivalTime returns when the first queued delivery with sender's header at height arrived, or clock.Never.
+func (e *Endpoint) FindArrivalTime(sender label.LedgerID, height uint64) clock.Instant {
+	earliest := clock.Never
+	if int(sender) < len(e.queues) {
+		for _, queued := range e.queues[sender].entries {
+			if queued.Certified.Header.Height == height {
+				earliest = min(earliest, queued.receivedAt)
+			}
+		}
+	}
+	return earliest
+}

@@ -208,6 +208,14 @@ func (b *PreparedBatch) getSummary(index int) *messageSummary {
 	return &b.arena.summaries[b.firstIndex+index]
 }
 
+// GetOrderID returns the order that the message at index is about, or zero.
+func (b *PreparedBatch) GetOrderID(index int) receipt.OrderID {
+	if digests := b.getDigests(b.getSummary(index)); len(digests) > 0 {
+		return receipt.OrderID(digests[0])
+	}
+	return receipt.OrderID{}
+}
+
 func (b *PreparedBatch) getDigests(summary *messageSummary) []receipt.Digest {
 	return b.arena.digests[summary.digestStart:summary.digestEnd]
 }

@@ -168,6 +168,14 @@ func (p *Pool) Len() int { return len(p.arrivals) + len(p.queue) }
 // InvalidCount returns how many requests were refused as invalid.
 func (p *Pool) InvalidCount() uint64 { return p.invalidCount }
 
+// FindArrivalTime returns when the queued request id arrived, or clock.Never.
+func (p *Pool) FindArrivalTime(id receipt.OrderID) clock.Instant {
+	if request := p.byID[id]; request != nil {
+		return request.pendingSince
+	}
+	return clock.Never
+}
+
 func measureRequest(encoded []byte) int { return len(encoded) + session.EntryOverheadBytes }
 
 // MarkCommitted marks the pool's requests among those of a block, for RemoveCommitted.

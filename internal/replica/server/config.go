@@ -34,7 +34,7 @@ type Config struct {
 	MarkDirectory    string     `toml:"mark_directory,omitempty" comment:"Holds the high-water mark, outside data_directory. Default: the directory of key_file."`
 	ListenAddress    string     `toml:"listen_address,omitempty" comment:"Overrides the manifest's address for listening."`
 	MonitorAddress   string     `toml:"monitor_address,omitempty" comment:"Unauthenticated HTTP: /metrics, /ready and /status."`
-	Profiling        bool       `toml:"profiling,omitempty" comment:"Adds /debug/pprof to monitor_address."`
+	Profiling        bool       `toml:"profiling,omitempty" comment:"Adds /debug/pprof and /debug/phases to monitor_address."`
 	RetentionSize    ByteSize   `toml:"retention_size,omitempty" comment:"The archive size above which old history is deleted."`
 	LogLevel         slog.Level `toml:"log_level,omitempty"`
 	// SharedMachine enables package sharedmachine, which saves CPU time with fewer threads,

@@ -40,6 +40,7 @@ func (s *server) startMonitor(config Config) (closeMonitor func(), err error) {
 		routes.HandleFunc("GET /debug/pprof/", pprof.Index)
 		routes.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 		routes.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+		routes.HandleFunc("GET /debug/phases", s.servePhases)
 	}
 	monitor := &http.Server{
 		Handler: routes, ReadHeaderTimeout: monitorReadTimeout, IdleTimeout: 2 * time.Minute,

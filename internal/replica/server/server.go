@@ -29,9 +29,11 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/storage/overflow"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
+	"github.com/tevora-clearing/tessera/internal/replica/tracing"
 	"github.com/tevora-clearing/tessera/internal/replica/transport"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // hugeHeapBytes is the part of the Go heap that may use huge pages.
@@ -94,6 +96,8 @@ type server struct {
 	transport *transport.Transport
 	streams   streamTable
 	disk      *syncMonitor
+	// trace is nil unless Config.Profiling is set.
+	trace *tracing.Buffer
 
 	backgroundTasks sync.WaitGroup
 	peerQuotas      [label.MaxLedgers][proof.ReplicaCount]sourceQuota
@@ -167,6 +171,9 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	defer func() { err = cmp.Or(err, spilled.Close()) }()
 
 	s := &server{identity: self, store: store, disk: disk, logger: logger, tuner: tuner, loop: newEventLoop(dependencies.Clock)}
+	if config.Profiling {
+		s.trace = tracing.NewBuffer(func() receipt.Timestamp { return s.loop.readClock().Wall })
+	}
 	s.keyProofPath = config.FindMarkPath() + identity.KeyProofSuffix
 	err = loadKeyProof(self.Keyring, s.keyProofPath)
 	if err != nil {
@@ -193,7 +200,7 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	replicaConfig := replica.Config{
 		Keyring: self.Keyring, Genesis: genesis, ID: self.ID, Signer: signature.NewSigner(self.Key), BinaryVersion: buildinfo.GetVersion(),
 		Marks: marks, Verifier: self.Keyring.Verifier(), Tables: table.Options{Overflow: spilled}, Logger: s.logger, Options: replica.DefaultOptions(),
-		VerifyAuditor: self.VerifyAuditor,
+		VerifyAuditor: self.VerifyAuditor, Trace: s.trace,
 	}
 	clockFile := openClockFile(config.DataDirectory, s.logger)
 	defer clockFile.startSynchronizing()()

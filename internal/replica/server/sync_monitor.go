@@ -62,6 +62,12 @@ func (m *syncMonitor) getTotals() (syncCount uint64, syncTime time.Duration) {
 	return m.syncCount, m.syncTime
 }
 
+func (m *syncMonitor) getBaseline() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.baseline
+}
+
 type monitoredFile struct {
 	storage.File
 	monitor *syncMonitor

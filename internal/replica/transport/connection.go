@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -52,16 +53,22 @@ func (c *connection) close() {
 
 // tryWriteFrame never blocks. If it returns false, writeFrames must send the rest.
 func (c *connection) tryWriteFrame(frame []byte) (isComplete bool) {
+	defer c.recordWrite(time.Now())
 	c.encodeFrames(c.secured, [][]byte{frame})
 	return c.socket.tryFlush()
 }
 
 // writeFrames blocks until the kernel has frames and all earlier bytes.
 func (c *connection) writeFrames(frames [][]byte) {
+	defer c.recordWrite(time.Now())
 	c.encodeFrames(&flushingWriter{target: c}, frames)
 	if c.socket.flush() != nil {
 		c.close()
 	}
+}
+
+func (c *connection) recordWrite(start time.Time) {
+	c.counters.WriteNanoseconds.Add(uint64(time.Since(start)))
 }
 
 // flushingWriter encrypts for target, and flushes after each flushIntervalBytes.

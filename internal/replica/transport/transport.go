@@ -52,6 +52,9 @@ type Config struct {
 
 // Counters count a Transport's traffic since its start.
 type Counters struct {
+	// WriteNanoseconds is the time in which frames were encrypted and written, or waited for a full socket.
+	WriteNanoseconds atomic.Uint64
+
 	SentFrames, SentBytes         atomic.Uint64
 	ReceivedFrames, ReceivedBytes atomic.Uint64
 	DroppedFrames                 atomic.Uint64

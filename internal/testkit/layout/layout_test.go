@@ -28,6 +28,7 @@ var (
 	ioLayers = []string{
 		"cmd/tessera",
 		"internal/cli",
+		"internal/benchmark/phases",
 		"internal/devnet internal/benchmark/aging internal/benchmark/loadgen internal/clients/gateway internal/clients/auditor internal/benchmark/checker",
 		"internal/clients/tradefile",
 		"internal/clients/importer internal/benchmark/driver",
@@ -47,7 +48,7 @@ var (
 		"internal/replica/execution internal/replica/heads internal/replica/session",
 		"internal/replica/archive",
 		"internal/replica/compaction",
-		"internal/replica/blockdata internal/replica/eventloop",
+		"internal/replica/blockdata internal/replica/eventloop internal/replica/tracing",
 		"internal/replica/consensus internal/replica/channel internal/replica/gossip internal/replica/resolver internal/common/auditquery",
 		"internal/replica/ledger",
 		"internal/common/challenge internal/common/reclaim internal/clients/tracking",
