@@ -142,6 +142,7 @@ func TestDamageBelowGapOfBackupIsRefused(t *testing.T) {
 }
 
 func TestInterruptedUpdateAfterCompactionStaysRestorable(t *testing.T) {
+	t.Parallel()
 	source, original := createCompactedSource(t)
 	for operationCount, err := 0, memfs.ErrInjected; err != nil; operationCount++ {
 		requireError(t, err, memfs.ErrInjected)

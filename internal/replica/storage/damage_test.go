@@ -67,6 +67,7 @@ func TestFlippedPositionBitKeepsTheState(t *testing.T) {
 }
 
 func TestDamagedOldRecordLosesOnlyItsHeight(t *testing.T) {
+	t.Parallel()
 	original, peer, logName := createLockedHistory(t, 9)
 	content := original.ReadFile(logName)
 	for offset := range bytes.Index(content, makeField("lock", 9)) {

@@ -89,6 +89,7 @@ func crashAtEachOperation(t *testing.T, stopProcess func(*memfs.FS)) {
 }
 
 func TestFaultScenarios(t *testing.T) {
+	t.Parallel()
 	t.Run("torn_log_tail", func(t *testing.T) { crashAtEachOperation(t, (*memfs.FS).Crash) })
 	t.Run("kill_then_power_loss", func(t *testing.T) { crashAtEachOperation(t, (*memfs.FS).Kill) })
 	t.Run("corrupt_synced_log", testCorruptSyncedLog)

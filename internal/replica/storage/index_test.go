@@ -244,6 +244,7 @@ func (c *runOpenCounter) Open(name string, mode storage.OpenMode) (storage.File,
 }
 
 func TestOpenReadsNoRunAndASearchReadsFew(t *testing.T) {
+	t.Parallel()
 	directory := &runOpenCounter{FS: memfs.New(1)}
 	options := storage.Options{IndexBufferBlocks: 1}
 	store, keys := createStore(t, directory, options), make([]uint64, 2000)

@@ -30,6 +30,7 @@ func TestOpenSnapshotOutlivesItsReplacement(t *testing.T) {
 }
 
 func TestDamagedSnapshotIsReported(t *testing.T) {
+	t.Parallel()
 	original, store := createHistory(t, 1)
 	requireNoError(t, writeSnapshot(store, 1))
 	name := listFiles(t, original, ".snapshot")[0]

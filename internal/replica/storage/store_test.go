@@ -110,6 +110,7 @@ func TestOneSyncPerBlock(t *testing.T) {
 }
 
 func TestIndexSpansPagesAndSegments(t *testing.T) {
+	t.Parallel()
 	const lastHeight = storage.MaxSegmentCommits + 100
 	directory := memfs.New(1)
 	store := createStore(t, directory, storage.Options{})
