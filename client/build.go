@@ -44,7 +44,7 @@ func (o *Options) computeDeadline() receipt.Timestamp {
 
 // BuildOrder returns the unsigned atomic order of items, whose inputs are states.
 func (c *Client) BuildOrder(items []receipt.Item, states []receipt.State, destination label.LedgerID, options Options) (*Request, error) {
-	return c.buildOrder(items, states, destination, (&receipt.Order{Items: items}).DefaultMode(), options)
+	return c.buildOrder(items, states, destination, receipt.ModeConfirmed, options)
 }
 
 func (c *Client) buildOrder(items []receipt.Item, states []receipt.State, destination label.LedgerID, mode receipt.Mode, options Options) (*Request, error) {
@@ -58,6 +58,7 @@ func (c *Client) buildOrder(items []receipt.Item, states []receipt.State, destin
 		Reference: options.Reference, Destination: destination, Deadline: options.computeDeadline(),
 		Mode: mode, Trusted: options.Trusted, AllowTainted: options.AllowTainted,
 	}}
+	order.SetIssuers(states)
 	if err := order.Validate(c.keyring.LedgerCount()); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}

@@ -45,7 +45,7 @@ const (
 	EventLedgerFaulty
 	// EventAlreadyFaulty answers every later such request: ID, Ledger.
 	EventAlreadyFaulty
-	// EventRelayed answers a Relay, AuthorityRelay, Retire, Challenge, Answer, MigrateWarrants or AcceptWarrantGaps request: ID.
+	// EventRelayed answers a Relay, Cancel, Retire, Challenge, Answer, MigrateWarrants or AcceptWarrantGaps request: ID.
 	EventRelayed
 
 	// EventExported is the first of the history events, which answer no
@@ -68,6 +68,9 @@ const (
 	// EventDisputeNotice follows an EventDisputed, so that the owner's feed can find it: Ledger,
 	// Receipts (the disputed one). Queries return the EventDisputed instead.
 	EventDisputeNotice
+	// EventRegistered says that an issuer has replaced all its inputs of an order by the outputs: ID, Ledger (the
+	// destination), Ledgers (the issuers in the order's header) and OutputsHash. A destination emits none for its own backing.
+	EventRegistered
 	eventKindCount
 )
 
@@ -86,6 +89,7 @@ const (
 	fieldKeys
 	fieldPayload
 	fieldPolicy
+	fieldOutputsHash
 )
 
 var eventSchemas = [eventKindCount]struct {
@@ -109,6 +113,7 @@ var eventSchemas = [eventKindCount]struct {
 	EventEndorsed:        {"Endorsed", fieldVersions | fieldLedgers | fieldConfirmedBy},
 	EventDisputed:        {"Disputed", fieldVersions | fieldLedger},
 	EventDisputeNotice:   {"DisputeNotice", fieldLedger | fieldReceipts},
+	EventRegistered:      {"Registered", fieldID | fieldLedger | fieldLedgers | fieldOutputsHash},
 	EventPolicyChanged:   {"PolicyChanged", fieldID | fieldPolicy},
 	EventReclaimed:       {"Reclaimed", fieldID | fieldReceipts | fieldInputs | fieldLedgers},
 }
@@ -171,6 +176,8 @@ type Event struct {
 	Keys          ReplicaKeys
 	Payload       []byte
 	Policy        Policy
+	// OutputsHash is the result of receipt.HashRegisteredOutputs.
+	OutputsHash receipt.Digest
 }
 
 // AppendTo appends the canonical encoding of e.
@@ -204,6 +211,9 @@ func (e *Event) AppendWithEncodedReceipts(buffer []byte, statesAndLabels [][]byt
 	}
 	if fields&fieldPolicy != 0 {
 		buffer = e.Policy.AppendTo(buffer)
+	}
+	if fields&fieldOutputsHash != 0 {
+		buffer = append(buffer, e.OutputsHash[:]...)
 	}
 	return e.appendLists(buffer, fields, statesAndLabels)
 }
@@ -285,6 +295,9 @@ func (e *Event) decode(reader *codec.Reader) {
 	}
 	if fields&fieldPolicy != 0 {
 		e.Policy.decode(reader)
+	}
+	if fields&fieldOutputsHash != 0 {
+		reader.ReadInto(e.OutputsHash[:])
 	}
 	e.decodeLists(reader, fields)
 }

@@ -15,22 +15,21 @@ type Kind uint8
 // The message kinds. The first four are statements.
 const (
 	// KindExport goes from a source to the destination and the issuers: Order,
-	// States, Signatures and, for the destination, one of Labels per state. A label in
-	// another ledger's Export of a local order marks a copy that is only for the archive.
+	// States, Signatures and, for the destination, one of Labels per state.
 	KindExport Kind = iota + 1
 	// KindSettle goes from the destination to the issuers: Order and the States of all its inputs.
 	KindSettle
-	// KindReturn goes from the destination to one source and the issuers: Order, States,
-	// and a Reason that is its own MapToVersion1.
+	// KindReturn goes from the destination to one source and the issuers: Order, States, Reason.
 	KindReturn
 	// KindRestore goes from a source to the issuers: Order, States.
 	KindRestore
-	// KindSettleNotice replaces the Settle for a source that is not an issuer, and for an
-	// issuer that has confirmed all its inputs with KindConfirmExport: OrderID.
+	// KindSettleNotice is the short form of a Settle: OrderID. It goes to a source that is not an issuer, and to
+	// an issuer that has sent KindConfirmExport, unless the order has a merge and several issuers.
 	KindSettleNotice
-	// KindDecline goes from a source to the destination: Order, Reason and, if Reason.NamesIssuer, Issuer.
+	// KindDecline goes from a source or an issuer to the destination: Order (as its author has it), Reason and, if Reason.NamesIssuer, Issuer.
 	KindDecline
-	// KindConfirm goes from an issuer to a digest's holder: OrderID, ReceiptID, Transit.
+	// KindConfirm goes from an issuer to the controller of a state that it has registered after a
+	// fast Settle or a Restore: OrderID, ReceiptID, Transit (the digest that the state was produced from).
 	KindConfirm
 	// KindDispute has the same route and fields as KindConfirm.
 	KindDispute
@@ -43,11 +42,10 @@ const (
 	KindProbe
 	// KindProbeReply answers a Probe with its Height. It follows every message sent before the Probe arrived.
 	KindProbeReply
-	// KindAnnouncement precedes a channel's other messages, and follows each change of the sender's RulesVersion or Policy.
+	// KindAnnouncement follows each change of the sender's RulesVersion or Policy.
 	KindAnnouncement
-	// KindConfirmExport goes from an issuer to a destination, in place of the Confirms for the
-	// InputCount inputs of OrderID that are from Source and carry the issuer's backing.
-	KindConfirmExport
+	// Rules versions 2 and 3 confirmed the inputs of one source with this kind. It no longer decodes.
+	_
 	// KindSealed follows the sender's last statement about a receipt that was on its way to or
 	// from a retired ledger: Accused (that ledger), Payload (an encoded proof.Retirement).
 	KindSealed
@@ -55,12 +53,18 @@ const (
 	KindStateQuery
 	// KindStateReport goes to an issuer after an upgrade: Payload, the concatenated states of some live receipts with its backing.
 	KindStateReport
+	// KindConfirmExport goes from an issuer that has reserved all its inputs to the destination: OrderID.
+	KindConfirmExport
+	// KindForget goes from a destination to an issuer: OrderIDs, whose settlements all their issuers have applied.
+	KindForget
+	// KindRecovered goes from an issuer to another one: OrderIDs, which a retired destination has settled.
+	KindRecovered
 	kindCount
 )
 
 var kindNames = [kindCount]string{
 	"", "Export", "Settle", "Return", "Restore", "SettleNotice", "Decline", "Confirm", "Dispute", "Tick", "Fault", "Probe", "ProbeReply",
-	"Announcement", "ConfirmExport", "Sealed", "StateQuery", "StateReport",
+	"Announcement", "EarlierConfirmExport", "Sealed", "StateQuery", "StateReport", "ConfirmExport", "Forget", "Recovered",
 }
 
 // String returns the name of k, such as "Export".
@@ -73,6 +77,9 @@ func (k Kind) String() string {
 
 // IsStatement reports whether messages of kind k consume and produce digests.
 func (k Kind) IsStatement() bool { return k >= KindExport && k <= KindRestore }
+
+// MaxListedOrders limits the orders of one Forget or Recovered.
+const MaxListedOrders = 1024
 
 // Message is one message on a channel between two ledgers.
 type Message struct {
@@ -95,8 +102,8 @@ type Message struct {
 	FaultKind  RequestKind
 	Payload    []byte
 	Height     uint64
-	Source     label.LedgerID
-	InputCount int
+	// OrderIDs is a concatenation of up to MaxListedOrders order IDs.
+	OrderIDs []byte
 
 	RulesVersion uint8
 	Policy       Policy
@@ -122,7 +129,7 @@ func (m *Message) AppendWithEncodedOrder(buffer, encodedOrder []byte) []byte {
 		}
 	case KindReturn:
 		buffer = append(buffer, byte(m.Reason))
-	case KindSettleNotice:
+	case KindSettleNotice, KindConfirmExport:
 		buffer = append(buffer, m.OrderID[:]...)
 	case KindDecline:
 		buffer = append(m.Order.AppendTo(buffer), byte(m.Reason))
@@ -131,8 +138,8 @@ func (m *Message) AppendWithEncodedOrder(buffer, encodedOrder []byte) []byte {
 		}
 	case KindConfirm, KindDispute:
 		buffer = append(append(append(buffer, m.OrderID[:]...), m.ReceiptID[:]...), m.Transit[:]...)
-	case KindConfirmExport:
-		buffer = codec.AppendCount(append(append(buffer, m.OrderID[:]...), byte(m.Source)), m.InputCount)
+	case KindForget, KindRecovered:
+		buffer = append(codec.AppendCount(buffer, len(m.OrderIDs)/len(m.OrderID)), m.OrderIDs...)
 	case KindFault:
 		buffer = codec.AppendBytes(append(buffer, byte(m.Accused), byte(m.FaultKind)), m.Payload)
 	case KindSealed:
@@ -172,8 +179,12 @@ func (m *Message) Unmarshal(encoded []byte, hashesStates bool) (encodedOrder []b
 			reader.Advance(m.Labels[index].DecodeAt(reader.Position()))
 		}
 	case KindReturn:
-		m.Reason = decodeReason(reader, version1ReasonCount)
-	case KindSettleNotice:
+		limit := reasonCount
+		if !m.Order.Header.NamesIssuers() {
+			limit = version1ReasonCount
+		}
+		m.Reason = decodeReason(reader, limit)
+	case KindSettleNotice, KindConfirmExport:
 		reader.ReadInto(m.OrderID[:])
 	case KindDecline:
 		reader.Advance(m.Order.DecodeAt(reader.Position()))
@@ -185,10 +196,8 @@ func (m *Message) Unmarshal(encoded []byte, hashesStates bool) (encodedOrder []b
 		reader.ReadInto(m.OrderID[:])
 		reader.ReadInto(m.ReceiptID[:])
 		reader.ReadInto(m.Transit[:])
-	case KindConfirmExport:
-		reader.ReadInto(m.OrderID[:])
-		m.Source = label.LedgerID(reader.ReadUint8())
-		m.InputCount = int(reader.ReadBounded("input count", receipt.MaxInputs))
+	case KindForget, KindRecovered:
+		m.OrderIDs = reader.ReadFixed(reader.ReadCount("order", MaxListedOrders) * len(m.OrderID))
 	case KindFault:
 		m.Accused, m.FaultKind = label.LedgerID(reader.ReadUint8()), RequestKind(reader.ReadUint8())
 		if m.FaultKind != RequestEvidence && m.FaultKind != RequestDeclareFaulty {
@@ -206,7 +215,7 @@ func (m *Message) Unmarshal(encoded []byte, hashesStates bool) (encodedOrder []b
 		m.Policy.decode(reader)
 	case KindSettle, KindRestore, KindTick, KindStateQuery:
 	default:
-		reader.Failf("message kind is %d, expected 1 to %d", m.Kind, kindCount-1)
+		reader.Failf("message kind %d is unknown", m.Kind)
 	}
 	return encodedOrder, reader.Finish()
 }

@@ -35,13 +35,17 @@ const (
 	ReasonWarrantsNotMigrated
 	ReasonIssuerUnresponsive
 	ReasonChallengeOpen
+	ReasonCancelled
+	ReasonIssuerDeclined
+	ReasonSourceUnresponsive
+	ReasonEarlierRelease
 	reasonCount
 )
 
 // LastReason is the highest Reason that this version can decode.
 const LastReason = reasonCount - 1
 
-// version1ReasonCount ends the reasons that a ledger with execution rules version 1 can decode.
+// version1ReasonCount ends the reasons of execution rules version 1.
 const version1ReasonCount = ReasonLabelsTooLarge + 1
 
 var reasonTexts = [reasonCount]struct{ name, description string }{
@@ -55,7 +59,7 @@ var reasonTexts = [reasonCount]struct{ name, description string }{
 	ReasonDestinationUnresponsive: {"destination_unresponsive", "the destination ledger has stopped acknowledging its channel"},
 	ReasonSourceFaulty:            {"source_faulty", "a source ledger is faulty"},
 	ReasonExpired:                 {"expired", "the deadline passed before the order could settle"},
-	ReasonInvalidItem:             {"invalid_item", "an item does not apply to its inputs: kinds differ, backing is not conserved or a quantity overflows"},
+	ReasonInvalidItem:             {"invalid_item", "an item does not apply to its inputs: kinds differ, backing is not conserved, a quantity overflows, or the header names other issuers"},
 	ReasonVersionLimit:            {"version_limit", "an input's version is 2^63 or more"},
 	ReasonConflict:                {"id_conflict", "a receipt ID conflicts with a record at the destination; a split with one output gives the receipt a new ID"},
 	ReasonUnknownLedger:           {"unknown_ledger", "a ledger is not in the deciding ledger's manifest"},
@@ -69,6 +73,10 @@ var reasonTexts = [reasonCount]struct{ name, description string }{
 	ReasonWarrantsNotMigrated:     {"warrants_not_migrated", "the ledger cannot rule out a duplicate until its earlier warrant numbers are migrated; run tessera ledger migrate-warrants"},
 	ReasonIssuerUnresponsive:      {"issuer_unresponsive", "the order needs the confirmation of an issuer that has stopped acknowledging its channel"},
 	ReasonChallengeOpen:           {"challenge_open", "the auditor has another open challenge against that ledger"},
+	ReasonCancelled:               {"cancelled", "a signer of the order or the authority has cancelled it"},
+	ReasonIssuerDeclined:          {"issuer_declined", "an issuer's registry does not have an input at its source, or the input lacks a valid signature"},
+	ReasonSourceUnresponsive:      {"source_unresponsive", "a source that has not exported its inputs has stopped acknowledging its channel"},
+	ReasonEarlierRelease:          {"earlier_release", "the order was signed for an earlier release; create and sign it again"},
 }
 
 // String returns the stable identifier of r, such as "input_not_active".
@@ -88,16 +96,18 @@ func (r Reason) Describe() string {
 }
 
 // NamesIssuer reports whether an event or Decline with reason r also holds an issuer.
-func (r Reason) NamesIssuer() bool { return r == ReasonIssuerUnresponsive }
+func (r Reason) NamesIssuer() bool { return r == ReasonIssuerUnresponsive || r == ReasonIssuerDeclined }
 
-// MapToVersion1 returns the closest reason that every ledger can decode. A statement
-// must carry no other, because one that does not decode is evidence against its author.
+// MapToVersion1 returns the closest reason that the Return of an order of an earlier release
+// may carry. Any other makes it malformed, and so evidence against its author.
 func (r Reason) MapToVersion1() Reason {
 	switch {
 	case r < version1ReasonCount:
 		return r
 	case r == ReasonIssuerUnresponsive:
 		return ReasonNotConfirmed
+	case r == ReasonEarlierRelease:
+		return ReasonExpired
 	}
 	return ReasonInvalidItem
 }

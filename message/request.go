@@ -72,19 +72,23 @@ const (
 	RequestAnswer
 	// RequestRetire has Payload: an encoded proof.Retirement.
 	RequestRetire
-	// RequestAuthorityRelay has Payload, which lists statements of retired ledgers, and the authority's OperatorSignature.
+	// RequestAuthorityRelay occurs only in the archives of rules versions 2 and 3. It has Payload, which
+	// lists statements of retired ledgers, and the authority's OperatorSignature.
 	RequestAuthorityRelay
-	// RequestReclaim has Payload, which lists preimages of stranded digests, and the authority's OperatorSignature.
+	// RequestReclaim has Payload, which lists the IDs of stranded receipts, and the authority's OperatorSignature.
 	RequestReclaim
 	// RequestContradiction has Payload: an issuer's export of a receipt, and this ledger's event that shows that it had the confirmed copy.
 	RequestContradiction
+	// RequestCancel goes to the destination of CancelledOrder. It also has Signer, which is a named signer of
+	// an input or the authority's key, and that key's OwnerSignature.
+	RequestCancel
 	requestKindCount
 )
 
 var requestKindNames = [requestKindCount]string{
 	"", "Order", "Issue", "Redeem", "Endorse", "Read", "Evidence", "Relay", "DeclareFaulty", "UpdateManifest", "ChangeReplicaKeys",
 	"MigrateWarrants", "AcceptWarrantGaps",
-	"SetPolicy", "Challenge", "Answer", "Retire", "AuthorityRelay", "Reclaim", "Contradiction",
+	"SetPolicy", "Challenge", "Answer", "Retire", "AuthorityRelay", "Reclaim", "Contradiction", "Cancel",
 }
 
 // String returns the name of k, such as "Issue".
@@ -148,6 +152,8 @@ type Request struct {
 	Epoch             uint32
 	Keys              ReplicaKeys
 	Policy            Policy
+	CancelledOrder    receipt.Order
+	Signer            receipt.PublicKey
 	OwnerSignature    receipt.Signature
 	OperatorSignature receipt.Signature
 }
@@ -192,6 +198,11 @@ func (r *Request) validateFields(ledgerCount int) error {
 			}
 		}
 		return checkCount("warrant", len(r.Warrants), MaxWarrants)
+	case r.Kind == RequestCancel:
+		if destination := r.CancelledOrder.Header.Destination; destination != r.Ledger {
+			return fmt.Errorf("ledger is %d, expected the order's destination %d", r.Ledger, destination)
+		}
+		return r.CancelledOrder.Validate(ledgerCount)
 	case r.Kind == RequestChangeReplicaKeys:
 		for index, key := range r.Keys {
 			if key == (receipt.PublicKey{}) || slices.Contains(r.Keys[:index], key) {
@@ -218,7 +229,7 @@ func (r *Request) AppendTo(buffer []byte) []byte {
 	if r.Kind.NeedsOperatorSignature() || r.Kind.NeedsAuthoritySignature() {
 		buffer = append(buffer, r.OperatorSignature[:]...)
 	}
-	if r.Kind == RequestRedeem {
+	if r.Kind == RequestRedeem || r.Kind == RequestCancel {
 		buffer = append(buffer, r.OwnerSignature[:]...)
 	}
 	return buffer
@@ -246,6 +257,8 @@ func (r *Request) appendUnsigned(buffer []byte) []byte {
 		buffer = r.Keys.appendTo(binary.BigEndian.AppendUint32(buffer, r.Epoch))
 	case RequestSetPolicy:
 		buffer = r.Policy.AppendTo(buffer)
+	case RequestCancel:
+		buffer = append(r.CancelledOrder.AppendTo(buffer), r.Signer[:]...)
 	default:
 		buffer = codec.AppendBytes(buffer, r.Payload)
 	}
@@ -268,7 +281,7 @@ func (r *Request) decode(reader *codec.Reader) {
 		if r.Kind.NeedsOperatorSignature() || r.Kind.NeedsAuthoritySignature() {
 			reader.ReadInto(r.OperatorSignature[:])
 		}
-		if r.Kind == RequestRedeem {
+		if r.Kind == RequestRedeem || r.Kind == RequestCancel {
 			reader.ReadInto(r.OwnerSignature[:])
 		}
 	}
@@ -301,6 +314,9 @@ func (r *Request) decodeUnsigned(reader *codec.Reader) {
 		r.Keys.decode(reader)
 	case RequestSetPolicy:
 		r.Policy.decode(reader)
+	case RequestCancel:
+		reader.Advance(r.CancelledOrder.DecodeAt(reader.Position()))
+		reader.ReadInto(r.Signer[:])
 	default:
 		r.Payload = reader.ReadBytes()
 	}

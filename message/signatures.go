@@ -5,7 +5,7 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// OwnerSignature is the signature of an input's owner on an order ID.
+// OwnerSignature is the signature of an input's named signer, normally its owner, on an order ID.
 type OwnerSignature struct {
 	Owner     receipt.PublicKey `json:"owner"`
 	Signature receipt.Signature `json:"signature"`
@@ -21,12 +21,14 @@ func FindSignature(signatures []OwnerSignature, owner *receipt.PublicKey) int {
 	return -1
 }
 
-// appendSignatures encodes each owner as the index of its first input. It
-// omits signatures by keys that own no input of order.
+// maxSignerCount bounds the named signers of an order, with repetitions, and so the quadratic work of these functions.
+const maxSignerCount = 2 * receipt.MaxInputs
+
+// appendSignatures encodes each key as the index of its first occurrence among the order's named signers. It omits other keys.
 func appendSignatures(buffer []byte, order *receipt.Order, signatures []OwnerSignature) []byte {
 	for index := range signatures {
-		if inputIndex := findFirstInput(order, &signatures[index].Owner); inputIndex >= 0 {
-			buffer = append(codec.AppendCount(buffer, inputIndex+1), signatures[index].Signature[:]...)
+		if signerIndex := findSigner(order, &signatures[index].Owner); signerIndex >= 0 {
+			buffer = append(codec.AppendCount(buffer, signerIndex+1), signatures[index].Signature[:]...)
 		}
 	}
 	return append(buffer, 0)
@@ -34,37 +36,33 @@ func appendSignatures(buffer []byte, order *receipt.Order, signatures []OwnerSig
 
 func decodeSignatures(reader *codec.Reader, order *receipt.Order, signatures []OwnerSignature) []OwnerSignature {
 	signatures = signatures[:0]
-	for inputCount := order.InputCount(); ; {
-		inputIndex := int(reader.ReadBounded("signer's input number", uint64(inputCount))) - 1
-		if inputIndex < 0 {
+	signers := make([]*receipt.PublicKey, 0, 16)
+	for key := range order.Signers {
+		signers = append(signers, key)
+	}
+	for {
+		signerIndex := int(reader.ReadBounded("signer's number", uint64(len(signers)))) - 1
+		if signerIndex < 0 {
 			return signatures
 		}
-		owner := &getInput(order, inputIndex).Owner
-		if inputCount > receipt.MaxInputs || (inputIndex > 0 && findFirstInput(order, owner) != inputIndex) || FindSignature(signatures, owner) >= 0 {
-			reader.Failf("signature for input %d of %d repeats an owner, or the inputs exceed %d", inputIndex, inputCount, receipt.MaxInputs)
+		key := signers[signerIndex]
+		if len(signers) > maxSignerCount || (signerIndex > 0 && findSigner(order, key) != signerIndex) || FindSignature(signatures, key) >= 0 {
+			reader.Failf("signature of signer %d of %d repeats a key, or the signers exceed %d", signerIndex, len(signers), maxSignerCount)
 		}
 		signatures = codec.Resize(signatures, len(signatures)+1)
 		signature := &signatures[len(signatures)-1]
-		signature.Owner = *owner
+		signature.Owner = *key
 		reader.ReadInto(signature.Signature[:])
 	}
 }
 
-func findFirstInput(order *receipt.Order, owner *receipt.PublicKey) int {
+func findSigner(order *receipt.Order, signer *receipt.PublicKey) int {
 	index := 0
-	for _, input := range order.Inputs {
-		if input.Owner == *owner {
+	for key := range order.Signers {
+		if *key == *signer {
 			return index
 		}
 		index++
 	}
 	return -1
-}
-
-func getInput(order *receipt.Order, index int) *receipt.Input {
-	items := order.Items
-	for ; index >= len(items[0].Inputs); items = items[1:] {
-		index -= len(items[0].Inputs)
-	}
-	return &items[0].Inputs[index]
 }

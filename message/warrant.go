@@ -15,7 +15,7 @@ import (
 // Limits of an Issue request.
 const (
 	MaxWarrants           = 4096
-	MaxWarrantNumberBytes = 128
+	MaxWarrantNumberBytes = receipt.MaxWarrantNumberSize
 	MaxAttributes         = 32
 	MaxAttributeBytes     = 1024 // of a name, and of a value
 )

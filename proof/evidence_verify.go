@@ -178,10 +178,14 @@ func CheckStatement(keyring *Keyring, author label.LedgerID, encoded []byte) err
 		if step.Err != nil {
 			return step.Err
 		}
-		if statement.Kind == message.KindExport && !isListed[step.SignatureIndex] {
-			isListed[step.SignatureIndex] = true
-			signed := &statement.Signatures[step.SignatureIndex]
-			items = append(items, signing.Item{PublicKey: signed.Owner, Digest: statement.OrderID, Signature: signed.Signature})
+		if statement.Kind != message.KindExport {
+			continue
+		}
+		for _, index := range statement.AppendSignatureIndexes(nil, &step) {
+			if signed := &statement.Signatures[index]; !isListed[index] {
+				isListed[index] = true
+				items = append(items, signing.Item{PublicKey: signed.Owner, Digest: statement.OrderID, Signature: signed.Signature})
+			}
 		}
 	}
 	if !signature.VerifyAll(keyring.verifier, items) {

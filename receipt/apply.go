@@ -14,7 +14,7 @@ import (
 // above it is reserved for restorations, so that they never overflow.
 const MaxInputVersion uint64 = 1<<63 - 1
 
-// Errors of ApplyItem, besides ErrMalformedOrder and ErrMalformedState.
+// Errors of ApplyItem, besides ErrMalformedOrder, ErrMalformedState and ErrUnauthorized.
 var (
 	ErrStateMismatch = errors.New("state does not match the input")
 	ErrKindMismatch  = errors.New("merged receipts differ in kind")
@@ -25,9 +25,9 @@ var (
 // ApplyItem checks that states match the inputs of item, which is at itemIndex
 // in the order orderID, and appends the item's output states to outputs. It
 // reuses the Backing slices in the spare capacity of outputs, and the appended
-// states share no memory with the arguments. On error it appends nothing.
+// states share only their Terms with the arguments. On error it appends nothing.
 func ApplyItem(outputs []State, orderID OrderID, header *OrderHeader, itemIndex int, item *Item, states []State) ([]State, error) {
-	if err := checkInputs(item, states); err != nil {
+	if err := checkInputs(header, item, states); err != nil {
 		return outputs, err
 	}
 	for index := range states {
@@ -41,7 +41,7 @@ func ApplyItem(outputs []State, orderID OrderID, header *OrderHeader, itemIndex 
 // ApplyDecodedItem is ApplyItem for states that DecodeWithStates returned with
 // item. They match its inputs by construction, so it does not hash them again.
 func ApplyDecodedItem(outputs []State, orderID OrderID, header *OrderHeader, itemIndex int, item *Item, states []State) ([]State, error) {
-	if err := checkInputs(item, states); err != nil {
+	if err := checkInputs(header, item, states); err != nil {
 		return outputs, err
 	}
 	return produceOutputs(outputs, orderID, header, itemIndex, item, states)
@@ -50,13 +50,13 @@ func ApplyDecodedItem(outputs []State, orderID OrderID, header *OrderHeader, ite
 func produceOutputs(outputs []State, orderID OrderID, header *OrderHeader, itemIndex int, item *Item, states []State) ([]State, error) {
 	start := len(outputs)
 	outputs = codec.Resize(outputs, start+item.OutputCount())
-	produced := outputs[start:]
+	produced, terms := outputs[start:], computeOutputTerms(item, &states[0])
 	for index := range produced {
 		// A literal would be built on the stack and then copied.
 		output := &produced[index]
 		output.Version, output.Kind, output.Backing, output.Controller = 0, states[0].Kind, output.Backing[:0], header.Destination
 		output.Owner = item.Owner
-		output.Origin = orderID.Origin()
+		output.Origin, output.Terms = orderID.Origin(), terms
 		if item.Type != Transfer {
 			produced[index].ID = DeriveID(orderID, Position{Item: itemIndex, Index: index})
 		}
@@ -95,7 +95,7 @@ func ApplyOrder(orderID OrderID, order *Order, states []State) ([]State, error) 
 	return outputs, nil
 }
 
-func checkInputs(item *Item, states []State) error {
+func checkInputs(header *OrderHeader, item *Item, states []State) error {
 	if err := item.validate(label.MaxLedgers); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformedOrder, err)
 	}
@@ -109,6 +109,9 @@ func checkInputs(item *Item, states []State) error {
 		}
 		if state.Version > MaxInputVersion {
 			return fmt.Errorf("%w: version of receipt %v is %d, limit is %d", ErrOverflow, state.ID, state.Version, MaxInputVersion)
+		}
+		if err := CheckAuthorization(header, item, index, state); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -2,6 +2,7 @@ package receipt
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/hashing"
@@ -16,6 +17,8 @@ type Input struct {
 	ID     ID             `json:"id"`
 	Digest Digest         `json:"digest"`
 	Owner  PublicKey      `json:"owner"`
+	// Authorization is nil for RuleOwner.
+	Authorization *Authorization `json:"authorization,omitempty"`
 }
 
 // Matches reports whether state has the input's digest, ID, owner and controller.
@@ -70,6 +73,20 @@ type Item struct {
 	Owner PublicKey
 	// Outputs is empty except in a Split.
 	Outputs []Output
+	// Terms is nil, or has the lock or the freeze that a Transfer sets.
+	Terms *Terms
+}
+
+// extendedItemFlag shares the byte of the type. It marks an item with Terms or an Authorization.
+const extendedItemFlag = 0x80
+
+func (i *Item) isExtended() bool {
+	return i.Terms != nil || slices.ContainsFunc(i.Inputs, func(input Input) bool { return input.Authorization != nil })
+}
+
+// keepsOwner reports whether i is a Split whose outputs all have the owner of its input.
+func (i *Item) keepsOwner() bool {
+	return i.Type == Split && !slices.ContainsFunc(i.Outputs, func(output Output) bool { return output.Owner != i.Inputs[0].Owner })
 }
 
 // NewTransfer returns the item that gives state to owner.
@@ -115,13 +132,16 @@ func (i *Item) validate(ledgerCount int) error {
 		if source := i.Inputs[index].Source; int(source) >= ledgerCount {
 			return fmt.Errorf("input %d: source is %d, expected less than %d", index, source, ledgerCount)
 		}
+		if err := i.Inputs[index].Authorization.validate(); err != nil {
+			return fmt.Errorf("input %d: %w", index, err)
+		}
 	}
 	for index := range i.Outputs {
 		if err := i.Outputs[index].Backing.validate(ledgerCount); err != nil {
 			return fmt.Errorf("output %d: %w", index, err)
 		}
 	}
-	return nil
+	return i.Terms.validate()
 }
 
 func (i *Item) computeLeafHash() merkle.Hash {
@@ -151,7 +171,14 @@ func (i *Item) decode(reader *codec.Reader) {
 
 // appendPrefix appends everything except the inputs' fields.
 func (i *Item) appendPrefix(buffer []byte) []byte {
-	buffer = codec.AppendCount(append(buffer, byte(i.Type)), len(i.Inputs))
+	if i.isExtended() {
+		buffer = i.Terms.appendTo(codec.AppendCount(append(buffer, byte(i.Type)|extendedItemFlag), len(i.Inputs)))
+		for index := range i.Inputs {
+			buffer = i.Inputs[index].Authorization.appendTo(buffer)
+		}
+	} else {
+		buffer = codec.AppendCount(append(buffer, byte(i.Type)), len(i.Inputs))
+	}
 	if i.Type != Split {
 		return append(buffer, i.Owner[:]...)
 	}
@@ -163,9 +190,26 @@ func (i *Item) appendPrefix(buffer []byte) []byte {
 	return buffer
 }
 
+func (i *Item) decodeExtension(reader *codec.Reader) {
+	i.Terms = decodeTerms(reader)
+	for index := range i.Inputs {
+		i.Inputs[index].Authorization = decodeAuthorization(reader)
+	}
+	if !i.isExtended() {
+		reader.Failf("the item's terms and authorizations are present but empty")
+	}
+}
+
 func (i *Item) decodePrefix(reader *codec.Reader) {
-	i.Type = ItemType(reader.ReadUint8())
+	typeAndFlag := reader.ReadUint8()
+	i.Type, i.Terms = ItemType(typeAndFlag&^extendedItemFlag), nil
 	i.Inputs = codec.Resize(i.Inputs, reader.ReadCount("input", MaxInputs))
+	for index := range i.Inputs {
+		i.Inputs[index].Authorization = nil
+	}
+	if typeAndFlag&extendedItemFlag != 0 {
+		i.decodeExtension(reader)
+	}
 	i.Owner, i.Outputs = PublicKey{}, i.Outputs[:0]
 	if i.Type != Split {
 		reader.ReadInto(i.Owner[:])

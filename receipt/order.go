@@ -35,7 +35,7 @@ const (
 	// ModeConfirmed settles once the issuers have confirmed every input.
 	ModeConfirmed Mode = iota
 	// ModeFast waits for the issuers only if the destination's policy requires it,
-	// as the default does. It allows no Merge and only one signing owner.
+	// as the default does. Order.AllowsFastMode has its limits.
 	ModeFast
 )
 
@@ -59,6 +59,11 @@ type OrderHeader struct {
 	Trusted label.Set
 	// AllowTainted accepts tainted and disputed inputs.
 	AllowTainted bool
+	// Issuers are those of all the inputs. Order.SetIssuers sets this and the remaining fields.
+	Issuers label.Set
+	// inputCounts has a varint for each of Issuers. It is a string so that headers stay comparable.
+	inputCounts string
+	routingKey  byte
 }
 
 // Trusts reports whether the header's Trusted set allows all of ledgers.
@@ -69,8 +74,16 @@ func (h *OrderHeader) Trusts(ledgers label.Set) bool {
 // AppendTo appends the canonical encoding of h.
 func (h *OrderHeader) AppendTo(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(h.Deadline))
-	buffer = codec.AppendBool(append(buffer, byte(h.Destination), byte(h.Mode)), h.AllowTainted)
-	return codec.AppendString(h.Trusted.AppendTo(buffer), h.Reference)
+	mode := byte(h.Mode)
+	if h.NamesIssuers() {
+		mode |= issuersFlag
+	}
+	buffer = codec.AppendBool(append(buffer, byte(h.Destination), mode), h.AllowTainted)
+	buffer = codec.AppendString(h.Trusted.AppendTo(buffer), h.Reference)
+	if h.NamesIssuers() {
+		buffer = h.appendIssuers(buffer)
+	}
+	return buffer
 }
 
 // DecodeAt reads the output of AppendTo from encoded[offset:] into h, reusing its
@@ -84,15 +97,20 @@ func (h *OrderHeader) DecodeAt(encoded []byte, offset int) (end int, err error) 
 func (h *OrderHeader) decode(reader *codec.Reader) {
 	h.Deadline = Timestamp(reader.ReadUint64())
 	h.Destination = label.LedgerID(reader.ReadUint8())
-	h.Mode = Mode(reader.ReadUint8())
+	modeAndFlag := reader.ReadUint8()
+	h.Mode = Mode(modeAndFlag &^ issuersFlag)
 	h.AllowTainted = reader.ReadBool()
 	reader.Advance(h.Trusted.DecodeAt(reader.Position()))
 	h.Reference = string(reader.ReadFixed(reader.ReadCount("reference byte", MaxReferenceSize)))
+	h.Issuers, h.inputCounts, h.routingKey = label.Set{}, "", 0
+	if modeAndFlag&issuersFlag != 0 {
+		h.decodeIssuers(reader)
+	}
 }
 
 func (h *OrderHeader) computeOrderID(network NetworkID, itemCount int, root merkle.Hash) OrderID {
-	buffer := h.AppendTo(preimage.AppendOrderPrefix(make([]byte, 0, preimage.BufferSize), network[:]))
-	return NewOrderID(h.Deadline, hashing.Sum256(preimage.AppendOrderSuffix(buffer, itemCount, &root)))
+	buffer := h.AppendTo(preimage.AppendOrderPrefix(make([]byte, 0, preimage.BufferSize), network[:], h.NamesIssuers()))
+	return h.NewOrderID(hashing.Sum256(preimage.AppendOrderSuffix(buffer, itemCount, &root)))
 }
 
 // Order is an atomic set of items with one destination.
@@ -158,6 +176,17 @@ func (o *Order) Sources() label.Set {
 	return sources
 }
 
+// Signers iterates over the named signers of each input in order, with repetitions: for key := range order.Signers.
+func (o *Order) Signers(yield func(*PublicKey) bool) {
+	for _, input := range o.Inputs {
+		for key := range input.Signers {
+			if !yield(key) {
+				return
+			}
+		}
+	}
+}
+
 // AppendOwners appends the distinct owners of the inputs, in order of first occurrence.
 func (o *Order) AppendOwners(owners []PublicKey) []PublicKey {
 	if len(o.Items) == 1 && len(o.Items[0].Inputs) == 1 {
@@ -188,26 +217,34 @@ func (o *Order) IsSingleTransfer() bool {
 	return len(o.Items) == 1 && o.Items[0].Type == Transfer && len(o.Items[0].Inputs) == 1
 }
 
-func (o *Order) allowsFastMode() bool {
-	return o.IsSingleTransfer() || !o.HasItemType(Merge) && len(o.AppendOwners(make([]PublicKey, 0, 1))) == 1
+// IsLocalSplit reports whether o is one Split that keeps the ledger and the owner.
+func (o *Order) IsLocalSplit() bool {
+	return len(o.Items) == 1 && len(o.Items[0].Inputs) == 1 && o.Items[0].keepsOwner() && o.Items[0].Inputs[0].Source == o.Header.Destination
 }
 
-// DefaultMode returns ModeFast for transfers by one owner, and otherwise ModeConfirmed.
-func (o *Order) DefaultMode() Mode {
-	if o.allowsFastMode() && !o.HasItemType(Split) {
-		return ModeFast
+// AllowsFastMode reports whether o has one owner, one source, one issuer and no Merge, so that it can only be
+// undone as a whole. A local split may have several issuers. The header must be complete.
+func (o *Order) AllowsFastMode() bool {
+	hasOneOwner := o.IsSingleTransfer() || !o.HasItemType(Merge) && len(o.AppendOwners(make([]PublicKey, 0, 1))) == 1
+	if !o.Header.NamesIssuers() {
+		return hasOneOwner // Stricter limits would make the honest statements of earlier releases evidence.
 	}
-	return ModeConfirmed
+	return hasOneOwner && o.Header.Issuers.Len() == 1 && o.Sources().Len() == 1 || o.IsLocalSplit()
 }
 
 // Validate checks everything that needs no state, in a network of ledgerCount ledgers.
-func (o *Order) Validate(ledgerCount int) error {
+func (o *Order) Validate(ledgerCount int) error { return o.validate(ledgerCount, true) }
+
+func (o *Order) validate(ledgerCount int, isComplete bool) error {
 	outputCount := 0
 	for index := range o.Items {
 		if err := o.Items[index].validate(ledgerCount); err != nil {
 			return fmt.Errorf("%w: item %d: %w", ErrMalformedOrder, index, err)
 		}
 		outputCount += o.Items[index].OutputCount()
+	}
+	if err := o.validateIssuers(ledgerCount, isComplete); err != nil {
+		return fmt.Errorf("%w: %w", ErrMalformedOrder, err)
 	}
 	header, inputCount := &o.Header, o.InputCount()
 	switch {
@@ -223,8 +260,8 @@ func (o *Order) Validate(ledgerCount int) error {
 		return fmt.Errorf("%w: reference has %d bytes, limit is %d", ErrMalformedOrder, len(header.Reference), MaxReferenceSize)
 	case header.Mode > ModeFast:
 		return fmt.Errorf("%w: mode is %d, expected 0 or 1", ErrMalformedOrder, header.Mode)
-	case header.Mode == ModeFast && !o.allowsFastMode():
-		return fmt.Errorf("%w: mode is fast, but a merge or several signing owners need mode confirmed", ErrMalformedOrder)
+	case header.Mode == ModeFast && !o.AllowsFastMode():
+		return fmt.Errorf("%w: mode is fast, but a merge, or several signing owners, sources or issuers, need mode confirmed", ErrMalformedOrder)
 	case inputCount == 1:
 		return nil
 	}

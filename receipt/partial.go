@@ -24,6 +24,11 @@ type PartialOrder struct {
 // IsComplete reports whether p includes every item.
 func (p *PartialOrder) IsComplete() bool { return p.OmittedCount == 0 }
 
+// Validate is Order.Validate for the included items.
+func (p *PartialOrder) Validate(ledgerCount int) error {
+	return p.validate(ledgerCount, p.IsComplete())
+}
+
 // ItemIndex returns the index in the complete order of p.Items[includedIndex].
 func (p *PartialOrder) ItemIndex(includedIndex int) int {
 	if p.IsComplete() {

@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -17,6 +18,9 @@ import (
 // MaxKindSize is the limit on the size of State.Kind in bytes.
 const MaxKindSize = 64
 
+// termsPrefix precedes the terms of a state, in place of the size of its kind. A state without terms omits both.
+const termsPrefix = 0x7f
+
 // ErrMalformedState matches every error of State.Validate and ValidateKind.
 var ErrMalformedState = errors.New("malformed state")
 
@@ -31,6 +35,8 @@ type State struct {
 	Owner      PublicKey      `json:"owner"`
 	Controller label.LedgerID `json:"controller"`
 	Origin     Origin         `json:"origin"`
+	// Terms is nil for a state that only its owner controls.
+	Terms *Terms `json:"terms,omitempty"`
 }
 
 // ValidateKind checks that kind is printable UTF-8 of 1 to MaxKindSize bytes.
@@ -51,13 +57,13 @@ func (s *State) Validate(ledgerCount int) error {
 	if int(s.Controller) >= ledgerCount {
 		return fmt.Errorf("%w: controller is %d, expected less than %d", ErrMalformedState, s.Controller, ledgerCount)
 	}
-	if err := s.Backing.validate(ledgerCount); err != nil {
+	if err := cmp.Or(s.Backing.validate(ledgerCount), s.Terms.validate()); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformedState, err)
 	}
 	return ValidateKind(s.Kind)
 }
 
-// Clone returns a copy of s that shares no memory with it.
+// Clone returns a copy of s that shares only its Terms with it.
 func (s *State) Clone() State {
 	clone := *s
 	clone.Backing = slices.Clone(s.Backing)
@@ -67,12 +73,20 @@ func (s *State) Clone() State {
 // Equal reports whether all fields of s and other are equal.
 func (s *State) Equal(other *State) bool {
 	return s.ID == other.ID && s.Version == other.Version && s.Kind == other.Kind && s.Owner == other.Owner &&
-		s.Controller == other.Controller && s.Origin == other.Origin && slices.Equal(s.Backing, other.Backing)
+		s.Controller == other.Controller && s.Origin == other.Origin && slices.Equal(s.Backing, other.Backing) && s.Terms.getValue() == other.Terms.getValue()
 }
 
 // Digest returns the hash of all fields of s.
 func (s *State) Digest() Digest {
 	return hashing.Sum256(s.AppendTo(append(make([]byte, 0, preimage.BufferSize), preimage.StateTag...)))
+}
+
+// SelectShare returns s with only the backing of issuer, which must have a share. The result shares memory with s.
+func (s *State) SelectShare(issuer label.LedgerID) State {
+	selected := *s
+	index, _ := s.Backing.findShare(issuer)
+	selected.Backing = s.Backing[index : index+1 : index+1]
+	return selected
 }
 
 // AsInput returns the order input that s matches.
@@ -84,6 +98,9 @@ func (s *State) AsInput() Input {
 func (s *State) AppendTo(buffer []byte) []byte {
 	buffer = append(buffer, s.ID[:]...)
 	buffer = binary.AppendUvarint(buffer, s.Version)
+	if s.Terms != nil {
+		buffer = s.Terms.appendTo(append(buffer, termsPrefix))
+	}
 	buffer = codec.AppendString(buffer, s.Kind)
 	buffer = s.Backing.AppendTo(buffer)
 	buffer = append(buffer, s.Owner[:]...)
@@ -101,7 +118,13 @@ func (s *State) DecodeAt(encoded []byte, offset int) (end int, err error) {
 
 func (s *State) decode(reader *codec.Reader) {
 	reader.ReadInto(s.ID[:])
-	s.Version = reader.ReadUvarint()
+	s.Version, s.Terms = reader.ReadUvarint(), nil
+	if encoded, offset := reader.Position(); offset < len(encoded) && encoded[offset] == termsPrefix {
+		reader.ReadUint8()
+		if s.Terms = decodeTerms(reader); s.Terms == nil {
+			reader.Failf("terms are present but empty")
+		}
+	}
 	if kind := reader.ReadFixed(reader.ReadCount("kind byte", MaxKindSize)); string(kind) != s.Kind {
 		s.Kind = internKind(kind)
 	}

@@ -189,9 +189,7 @@ func (r *runner) buildOrder(current *task, request *client.Request) (err error) 
 	if err != nil {
 		return err
 	}
-	if !r.Confirmed {
-		order.Header.Mode = order.DefaultMode()
-	}
+	order.SetIssuers(states)
 	request.ID = request.ComputeID(r.client.Network())
 	r.maybeForceSample(request)
 	if current.operationType != workload.Transfer {

@@ -251,7 +251,7 @@ func (p *planner) selectIssuers(source *statement, step *transition.Step) label.
 	if issuers.IsEmpty() || source.Kind != message.KindExport {
 		return issuers
 	}
-	signed := &source.Signatures[step.SignatureIndex]
+	signed := &source.Signatures[source.AppendSignatureIndexes(nil, step)[0]]
 	if !signature.Verify(p.Keyring.Verifier(), signing.Item{PublicKey: signed.Owner, Digest: source.OrderID, Signature: signed.Signature}) {
 		return label.Set{}
 	}

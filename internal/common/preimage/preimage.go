@@ -14,8 +14,11 @@ const (
 	TransitTag  = "Ttra"
 	ReturnedTag = "Tret"
 	ItemTag     = "Titm"
-	OrderTag    = "Tord"
-	NewIDTag    = "Tnid"
+	OrderTag    = "Tor4"
+	// EarlierOrderTag is for the headers of rules versions 0 to 3, which name no issuers.
+	EarlierOrderTag = "Tord"
+	OutputsTag      = "Tout"
+	NewIDTag        = "Tnid"
 )
 
 // BufferSize is the size of a stack buffer that holds a typical input.
@@ -27,8 +30,12 @@ func HashEncodedState(encoded []byte) [32]byte {
 }
 
 // AppendOrderPrefix appends what precedes the header in the input of an order ID.
-func AppendOrderPrefix(buffer, networkID []byte) []byte {
-	return append(append(buffer, OrderTag...), networkID...)
+func AppendOrderPrefix(buffer, networkID []byte, namesIssuers bool) []byte {
+	tag := EarlierOrderTag
+	if namesIssuers {
+		tag = OrderTag
+	}
+	return append(append(buffer, tag...), networkID...)
 }
 
 // AppendOrderSuffix appends what follows the header in the input of an order ID.

@@ -113,8 +113,8 @@ func (s *Statement) validate() error {
 		return err
 	}
 	if s.Kind == message.KindDecline {
-		if !s.Order.Sources().Contains(s.Author) {
-			return errors.New("the author is not a source of the order")
+		if !s.Order.Sources().Union(s.Order.Header.Issuers).Contains(s.Author) {
+			return errors.New("the author is not a source or an issuer of the order")
 		}
 		return nil
 	}
@@ -132,6 +132,9 @@ func (s *Statement) validate() error {
 		}
 		if err := state.Validate(label.MaxLedgers); err != nil {
 			return err
+		}
+		if header := &s.Order.Header; header.NamesIssuers() && !state.Backing.Issuers().IsSubsetOf(header.Issuers) {
+			return fmt.Errorf("receipt %v has issuers %v, but the header names %v", state.ID, state.Backing.Issuers(), header.Issuers)
 		}
 	}
 	return nil

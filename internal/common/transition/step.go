@@ -26,9 +26,6 @@ type Step struct {
 	Outputs  []receipt.State
 	Produced []receipt.Digest
 	Holder   label.LedgerID
-	// SignatureIndex is, in an Export, the index in Signatures of the owner's
-	// signature on the order ID. The caller verifies it.
-	SignatureIndex int
 	// Err is not nil if the step is invalid in itself. A Settle or Restore then produces nothing.
 	Err error
 }
@@ -130,10 +127,7 @@ func (s *Statement) assignStates(step *Step, states []receipt.State) {
 	switch s.Kind {
 	case message.KindExport:
 		step.Holder = s.Order.Header.Destination
-		step.SignatureIndex = message.FindSignature(s.Signatures, &first.Owner)
-		if step.SignatureIndex < 0 {
-			step.Err = fmt.Errorf("%w: Export of receipt %v lacks its owner's signature", ErrInvalidStatement, first.ID)
-		}
+		step.Err = s.checkSigners(step)
 	case message.KindSettle:
 		start := len(s.outputs)
 		step.States, step.Holder = states[:len(step.Item.Inputs)], s.Author
@@ -148,6 +142,28 @@ func (s *Statement) assignStates(step *Step, states []receipt.State) {
 		}
 	default:
 	}
+}
+
+// checkSigners takes a step of an Export. The caller of Parse verifies the signatures.
+func (s *Statement) checkSigners(step *Step) error {
+	state := &step.States[0]
+	if err := receipt.CheckAuthorization(&s.Order.Header, step.Item, step.Position.Index, state); err != nil {
+		return fmt.Errorf("%w: Export: %w", ErrInvalidStatement, err)
+	}
+	for key := range step.Item.Inputs[step.Position.Index].Signers {
+		if message.FindSignature(s.Signatures, key) < 0 {
+			return fmt.Errorf("%w: Export of receipt %v lacks the signature of its owner or named signer %v", ErrInvalidStatement, state.ID, key)
+		}
+	}
+	return nil
+}
+
+// AppendSignatureIndexes appends the index in Signatures of each signature that a valid step of an Export needs.
+func (s *Statement) AppendSignatureIndexes(indexes []int, step *Step) []int {
+	for key := range step.Item.Inputs[step.Position.Index].Signers {
+		indexes = append(indexes, message.FindSignature(s.Signatures, key))
+	}
+	return indexes
 }
 
 // restoreStates computes the outputs of a Restore, which depend on its consumed digests.

@@ -38,7 +38,7 @@ func (h *TransferHasher) AddTransfer(network receipt.NetworkID, order *receipt.O
 		h.inputs.addInput(input.AppendTo(append(h.inputs.buffer, preimage.StateTag...)))
 	}
 	h.items.addInput(order.Items[0].AppendTo(append(h.items.buffer, preimage.ItemTag...)))
-	header := order.Header.AppendTo(preimage.AppendOrderPrefix(h.headers.buffer, network[:]))
+	header := order.Header.AppendTo(preimage.AppendOrderPrefix(h.headers.buffer, network[:], order.Header.NamesIssuers()))
 	h.headers.addInput(preimage.AppendOrderSuffix(header, 1, &merkle.Hash{}))
 	if output != nil {
 		h.outputs.addInput(output.AppendTo(append(h.outputs.buffer, preimage.StateTag...)))

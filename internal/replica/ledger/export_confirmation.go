@@ -17,7 +17,7 @@ type inputGroup struct {
 }
 
 func (g inputGroup) makeConfirmExport(orderID *receipt.OrderID) *message.Message {
-	return &message.Message{Kind: message.KindConfirmExport, OrderID: *orderID, Source: g.source, InputCount: int(g.inputCount)}
+	return &message.Message{Kind: message.KindConfirmExport, OrderID: *orderID}
 }
 
 // makeEarlyConfirmKey returns the key of a ConfirmExport. Its value names the issuer.

@@ -260,7 +260,7 @@ func (l *Ledger) handleMessage(received *preparedMessage, senderHeight uint64) {
 	case message.KindSettleNotice:
 		l.handleSettleNotice(received.Author, &received.OrderID)
 	case message.KindConfirmExport:
-		l.handleConfirmExport(&received.OrderID, inputGroup{received.Source, received.Author, uint16(received.InputCount)})
+		l.handleConfirmExport(&received.OrderID, inputGroup{issuer: received.Author})
 	case message.KindReturn:
 		l.handleReturn(received)
 	case message.KindConfirm:

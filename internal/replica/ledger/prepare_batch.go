@@ -160,7 +160,7 @@ func (p *preparer) summarizeMessage(arena *batchArena, work *workspace, batch *P
 	summary := messageSummary{
 		kind: m.Kind, isForDestination: m.isForDestination, isForIssuer: m.issuers.Contains(p.id), hasSeveralIssuers: m.issuers.Len() > 1,
 		isForSource: m.Kind == message.KindSettleNotice || (m.Kind == message.KindSettle && countInputs(&m.Order.Order, p.id) > 0),
-		digestStart: uint32(len(arena.digests)), receiptID: m.ReceiptID, source: m.Source, inputCount: uint16(m.InputCount),
+		digestStart: uint32(len(arena.digests)), receiptID: m.ReceiptID,
 	}
 	if len(m.States) > 0 {
 		summary.receiptID, summary.version, summary.hasOneState = m.States[0].ID, m.States[0].Version, len(m.States) == 1

@@ -88,10 +88,10 @@ func (p *preparer) addExportSignatures(batch *signatureBatch, m *preparedMessage
 		if step.Err != nil || !step.States[0].Backing.Contains(p.id) {
 			continue
 		}
-		if signed := &m.Signatures[step.SignatureIndex]; itemNumbers[step.SignatureIndex] == 0 {
+		if signed := &m.Signatures[m.AppendSignatureIndexes(nil, step)[0]]; itemNumbers[m.AppendSignatureIndexes(nil, step)[0]] == 0 {
 			batch.items = append(batch.items, signing.Item{PublicKey: signed.Owner, Digest: m.OrderID, Signature: signed.Signature})
-			itemNumbers[step.SignatureIndex] = len(batch.items)
+			itemNumbers[m.AppendSignatureIndexes(nil, step)[0]] = len(batch.items)
 		}
-		batch.uses = append(batch.uses, signatureUse{itemNumbers[step.SignatureIndex] - 1, messageIndex, stepIndex})
+		batch.uses = append(batch.uses, signatureUse{itemNumbers[m.AppendSignatureIndexes(nil, step)[0]] - 1, messageIndex, stepIndex})
 	}
 }

@@ -46,7 +46,6 @@ func (s *Simulation) NewOrder(destination label.LedgerID, lifetime time.Duration
 	order := receipt.Order{Items: items, Header: receipt.OrderHeader{
 		Reference: fmt.Sprint(len(s.Client.calls)), Destination: destination, Deadline: s.Now().Add(lifetime),
 	}}
-	order.Header.Mode = order.DefaultMode()
 	return message.Request{Kind: message.RequestOrder, Order: order}
 }
 

@@ -1,0 +1,177 @@
+package receipt
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/label"
+)
+
+// maxSigners is the authority and the operator of each issuer.
+const maxSigners = 1 + label.MaxLedgers
+
+// ErrUnauthorized matches every error of CheckAuthorization.
+var ErrUnauthorized = errors.New("input is not authorized")
+
+// Rule says which change an order makes to an input, and so who must sign for it.
+type Rule uint8
+
+// The rules. The outputs depend on the rule that an input names, and never on a clock.
+const (
+	// RuleOwner allows any change to a state without a lock or freeze. The owner signs.
+	RuleOwner Rule = iota
+	// RuleHolder transfers a locked state, and clears the lock. The holder signs.
+	RuleHolder
+	// RuleOwnerAndHolder splits a locked state. The outputs keep the lock.
+	RuleOwnerAndHolder
+	// RuleExpiredLock is RuleOwner for a state whose lock has expired. It clears the lock.
+	RuleExpiredLock
+	// RuleFreeze sets or clears the freeze. The authority signs.
+	RuleFreeze
+	// RuleReassign gives a frozen state to another owner. The authority signs, and then each issuer's operator.
+	RuleReassign
+	// RuleSeparate splits a state by issuer inside its ledger, and keeps the owner and all terms.
+	// The owner, the holder or the authority signs.
+	RuleSeparate
+	ruleCount
+)
+
+// Authorization names the rule and the signers of an input that does not use RuleOwner.
+type Authorization struct {
+	Rule    Rule        `json:"rule"`
+	Signers []PublicKey `json:"signers"`
+}
+
+// GetRule returns the rule under which the order consumes i.
+func (i *Input) GetRule() Rule {
+	if i.Authorization == nil {
+		return RuleOwner
+	}
+	return i.Authorization.Rule
+}
+
+// Signers iterates over the keys that must sign the order ID for i: for key := range input.Signers.
+func (i *Input) Signers(yield func(*PublicKey) bool) {
+	if i.Authorization == nil {
+		yield(&i.Owner)
+		return
+	}
+	for index := range i.Authorization.Signers {
+		if !yield(&i.Authorization.Signers[index]) {
+			return
+		}
+	}
+}
+
+// CheckAuthorization reports whether the owner and terms of state allow the rule and the signers that its input, at
+// inputIndex of item, names. The source and every issuer call it, and an Export that fails it is evidence.
+// So it depends on no clock or manifest: an expiry and the keys of the authority and the operators are checked elsewhere.
+func CheckAuthorization(header *OrderHeader, item *Item, inputIndex int, state *State) error {
+	input := &item.Inputs[inputIndex]
+	if state.Terms == nil && item.Terms == nil && input.Authorization == nil {
+		return nil
+	}
+	rule := input.GetRule()
+	switch {
+	case !header.NamesIssuers():
+		return fmt.Errorf("%w: receipt %v has terms, but the order's header is of an earlier release", ErrUnauthorized, state.ID)
+	case header.Mode == ModeFast && rule != RuleSeparate:
+		return fmt.Errorf("%w: receipt %v has terms, but the mode is fast", ErrUnauthorized, state.ID)
+	case state.Terms.getValue().Warrant != "" && item.Type != Transfer:
+		return fmt.Errorf("%w: receipt %v is indivisible, but the item is a %v", ErrUnauthorized, state.ID, item.Type)
+	case !rule.allowsChange(header, item, state):
+		return fmt.Errorf("%w: rule %d does not allow this %v of receipt %v", ErrUnauthorized, rule, item.Type, state.ID)
+	case input.Authorization != nil && !rule.allowsSigners(input.Authorization.Signers, state):
+		return fmt.Errorf("%w: rule %d needs other signers than %v for receipt %v", ErrUnauthorized, rule, input.Authorization.Signers, state.ID)
+	}
+	return nil
+}
+
+func (r Rule) allowsChange(header *OrderHeader, item *Item, state *State) bool {
+	terms, added := state.Terms, item.Terms.getValue()
+	isOnlyLocked, staysAtLedger := terms.hasLock() && !terms.hasFreeze(), header.Destination == state.Controller
+	addsAtMostLock := item.Terms == nil || item.Type == Transfer && added == Terms{Lock: added.Lock}
+	switch r {
+	case RuleOwner:
+		return !terms.hasLock() && !terms.hasFreeze() && addsAtMostLock
+	case RuleExpiredLock:
+		return isOnlyLocked && terms.Lock.ExpiresAt != 0 && addsAtMostLock
+	case RuleHolder:
+		return isOnlyLocked && item.Type == Transfer && item.Terms == nil
+	case RuleOwnerAndHolder:
+		return isOnlyLocked && item.Type == Split && item.Terms == nil
+	case RuleFreeze:
+		setsFreeze := added == Terms{Freeze: Freeze{Reference: added.Freeze.Reference, Since: header.Deadline}}
+		return staysAtLedger && item.Type == Transfer && item.Owner == state.Owner && (setsFreeze || item.Terms == nil && terms.hasFreeze())
+	case RuleReassign:
+		return staysAtLedger && item.Type == Transfer && item.Terms == nil && terms.hasFreeze()
+	default:
+		return staysAtLedger && item.keepsOwner() && item.Terms == nil && len(item.Outputs) == len(state.Backing) &&
+			!slices.ContainsFunc(item.Outputs, func(output Output) bool { return len(output.Backing) > 1 })
+	}
+}
+
+// allowsSigners takes a state for which allowsChange is true.
+func (r Rule) allowsSigners(signers []PublicKey, state *State) bool {
+	switch r {
+	case RuleHolder:
+		return slices.Equal(signers, []PublicKey{state.Terms.Lock.Holder})
+	case RuleOwnerAndHolder:
+		return slices.Equal(signers, []PublicKey{state.Owner, state.Terms.Lock.Holder})
+	case RuleExpiredLock:
+		return slices.Equal(signers, []PublicKey{state.Owner})
+	case RuleReassign:
+		return len(signers) == 1+len(state.Backing)
+	default:
+		return len(signers) == 1
+	}
+}
+
+// computeOutputTerms takes an item that CheckAuthorization has accepted, and the state of its first input.
+func computeOutputTerms(item *Item, state *State) *Terms {
+	if state.Terms == nil && item.Terms == nil {
+		return nil
+	}
+	terms, added := state.Terms.getValue(), item.Terms.getValue()
+	switch item.Inputs[0].GetRule() {
+	case RuleOwner, RuleHolder, RuleExpiredLock:
+		terms.Lock = added.Lock
+	case RuleFreeze, RuleReassign:
+		terms.Freeze = added.Freeze
+	default:
+	}
+	return newTerms(terms)
+}
+
+func (a *Authorization) validate() error {
+	if a != nil && (a.Rule == RuleOwner || a.Rule >= ruleCount || len(a.Signers) == 0 || len(a.Signers) > maxSigners) {
+		return fmt.Errorf("authorization has rule %d and %d signers, expected rule 1 to %d and 1 to %d signers", a.Rule, len(a.Signers), ruleCount-1, maxSigners)
+	}
+	return nil
+}
+
+// appendTo encodes nil as RuleOwner.
+func (a *Authorization) appendTo(buffer []byte) []byte {
+	if a == nil {
+		return append(buffer, byte(RuleOwner))
+	}
+	buffer = codec.AppendCount(append(buffer, byte(a.Rule)), len(a.Signers))
+	for index := range a.Signers {
+		buffer = append(buffer, a.Signers[index][:]...)
+	}
+	return buffer
+}
+
+func decodeAuthorization(reader *codec.Reader) *Authorization {
+	rule := Rule(reader.ReadUint8())
+	if rule == RuleOwner {
+		return nil
+	}
+	authorization := &Authorization{Rule: rule}
+	for key := range slices.Chunk(reader.ReadFixed(reader.ReadCount("signer", maxSigners)*len(PublicKey{})), len(PublicKey{})) {
+		authorization.Signers = append(authorization.Signers, PublicKey(key))
+	}
+	return authorization
+}
