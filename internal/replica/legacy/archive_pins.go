@@ -3,7 +3,6 @@ package legacy
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/receipt"
@@ -18,25 +17,6 @@ const noPinnedHeight = 1<<pinnedHeightBits - 1
 type pinChange struct {
 	firstHeight uint64
 	delta       int64
-}
-
-// OldestNeededHeight returns a lower bound on the heights of the blocks that the
-// archive must keep, or math.MaxUint64. They are the blocks of open orders, and
-// those that prove a received statement: an invalid one, or the one that
-// produced an unconfirmed receipt, also if that has left.
-func (l *Ledger) OldestNeededHeight() uint64 {
-	oldest := uint64(math.MaxUint64)
-	l.archivePins.Scan(0, func(key, _ []byte) bool {
-		oldest = min(oldest, binary.BigEndian.Uint64(key))
-		return true
-	})
-	l.invalidStatements.Scan(0, func(_, value []byte) bool {
-		if l.isFinalInvalidStatement(value) {
-			oldest = min(oldest, decodeInvalidStatementHeight(value))
-		}
-		return true
-	})
-	return oldest
 }
 
 func (l *Ledger) pinHeight(height uint64)   { l.addPinChange(height, 1) }

@@ -1,8 +1,6 @@
 package legacy
 
 import (
-	"slices"
-
 	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -49,19 +47,11 @@ func (l *Ledger) handleDeferredStatement(argument []byte, due receipt.Timestamp)
 }
 
 // isDeferrable is true for the requests whose events can far exceed their size, and for those that may depend on an earlier one of them.
-func isDeferrable(request PreparedRequest) bool {
+func isDeferrable(request *preparedRequest) bool {
 	switch request.body.Kind {
 	case message.RequestOrder, message.RequestRead, message.RequestEndorse, message.RequestRedeem:
 		return true
 	default:
 		return false
 	}
-}
-
-// ListExecutedRequests returns requests, which are those of the last executed block, without the ones that it left for a later block.
-func (l *Ledger) ListExecutedRequests(requests []PreparedRequest) []PreparedRequest {
-	if l.budgetedRequestCount >= len(requests) {
-		return requests
-	}
-	return slices.Concat(requests[:l.budgetedRequestCount], slices.DeleteFunc(slices.Clone(requests[l.budgetedRequestCount:]), isDeferrable))
 }

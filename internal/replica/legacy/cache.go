@@ -34,7 +34,7 @@ func (l *Ledger) refreshCache() {
 		return
 	}
 	l.isLoaded, l.generation = true, l.store.Generation()
-	l.faulty, l.rulesVersion = decodeSet(l.getSetting(settingFaulty)), l.loadRulesVersion()
+	l.faulty, l.rulesVersion = decodeSet(l.getSetting(settingFaulty)), l.GetStoredRulesVersion()
 	if encoded := l.getSetting(settingManifest); encoded == nil {
 		l.setManifest(l.genesis, nil)
 	} else if !bytes.Equal(encoded, l.encodedManifest) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"math"
 	"slices"
 	"time"
 
@@ -16,20 +15,20 @@ import (
 )
 
 const (
-	// ChallengeTimeout is how long an exporter that replies to each Probe has to answer a challenge.
+	// challengeTimeout is how long an exporter that replies to each Probe has to answer a challenge.
 	// It covers a leader of this ledger that censors the answer and dates its blocks ahead.
-	ChallengeTimeout = 12 * time.Second
+	challengeTimeout = 12 * time.Second
 	// The periods of the checks of a challenge, while its exporter is reachable and while it is not.
 	challengeCheckInterval     = time.Second
 	idleChallengeCheckInterval = 10 * time.Second
 
-	maxChallengeReplyCount  = byte(ChallengeTimeout / challengeCheckInterval)
-	maxChallengeSilentCount = byte(SilenceTimeout / challengeCheckInterval)
+	maxChallengeReplyCount  = byte(challengeTimeout / challengeCheckInterval)
+	maxChallengeSilentCount = byte(silenceTimeout / challengeCheckInterval)
 )
 
-// OpenChallenge is a challenge without an answer. Its timeouts count checks and not
+// openChallenge is a challenge without an answer. Its timeouts count checks and not
 // block time, so that the time for which either ledger was down does not count.
-type OpenChallenge struct {
+type openChallenge struct {
 	Challenge challenge.Challenge
 	// openedHeight tells its timer from that of an earlier challenge under the same key.
 	openedHeight uint64
@@ -41,17 +40,17 @@ type OpenChallenge struct {
 }
 
 // IsOverdue reports whether the challenge disputes the receipts whose labels name its exporter.
-func (o *OpenChallenge) IsOverdue() bool {
+func (o *openChallenge) IsOverdue() bool {
 	return o.replyCount >= maxChallengeReplyCount || o.silentCount >= maxChallengeSilentCount
 }
 
-func (o *OpenChallenge) makeKey() []byte {
+func (o *openChallenge) makeKey() []byte {
 	return append([]byte{byte(o.Challenge.Gap.Exporter)}, o.Challenge.Auditor[:]...)
 }
 
-func decodeOpenChallenge(value []byte) *OpenChallenge {
+func decodeOpenChallenge(value []byte) *openChallenge {
 	reader := codec.NewReader(bytes.Clone(value))
-	open := &OpenChallenge{
+	open := &openChallenge{
 		replyCount: reader.ReadUint8(), silentCount: reader.ReadUint8(), openedHeight: reader.ReadUint64(), countedHeight: reader.ReadUint64(),
 	}
 	open.Challenge.Decode(&reader)
@@ -59,47 +58,24 @@ func decodeOpenChallenge(value []byte) *OpenChallenge {
 	return open
 }
 
-func (l *Ledger) putChallenge(open *OpenChallenge) {
+func (l *Ledger) putChallenge(open *openChallenge) {
 	value := binary.BigEndian.AppendUint64([]byte{open.replyCount, open.silentCount}, open.openedHeight)
 	l.challenges.Put(open.makeKey(), open.Challenge.AppendTo(binary.BigEndian.AppendUint64(value, open.countedHeight)))
 }
 
-// ListChallenges returns the open challenges, sorted by exporter and auditor.
-func (l *Ledger) ListChallenges() (list []*OpenChallenge) {
+// listChallenges returns the open challenges, sorted by exporter and auditor.
+func (l *Ledger) listChallenges() (list []*openChallenge) {
 	l.challenges.Scan(0, func(_, value []byte) bool {
 		list = append(list, decodeOpenChallenge(value))
 		return true
 	})
-	slices.SortFunc(list, func(a, b *OpenChallenge) int { return bytes.Compare(a.makeKey(), b.makeKey()) })
+	slices.SortFunc(list, func(a, b *openChallenge) int { return bytes.Compare(a.makeKey(), b.makeKey()) })
 	return list
-}
-
-// DisputedLedgers returns the exporters of the overdue challenges, and the issuers that this ledger's own events contradict.
-func (l *Ledger) DisputedLedgers() label.Set {
-	l.refreshCache()
-	return l.disputed
-}
-
-// ListOverdueOpenedHeights returns api.SuspectsResult.OpenedHeights.
-func (l *Ledger) ListOverdueOpenedHeights() map[label.LedgerID]uint64 {
-	if l.DisputedLedgers().IsEmpty() {
-		return nil
-	}
-	heights := map[label.LedgerID]uint64{}
-	for _, open := range l.ListChallenges() {
-		if earlier, isFound := heights[open.Challenge.Gap.Exporter]; open.IsOverdue() && (!isFound || open.openedHeight < earlier) {
-			heights[open.Challenge.Gap.Exporter] = open.openedHeight
-		}
-	}
-	for issuer := range l.getContradictedIssuers().All() {
-		heights[issuer] = math.MaxUint64 // It is permanent, so it counts as later than every challenge.
-	}
-	return heights
 }
 
 func (l *Ledger) loadDisputedLedgers() {
 	l.disputed = l.getContradictedIssuers()
-	for _, open := range l.ListChallenges() {
+	for _, open := range l.listChallenges() {
 		if open.IsOverdue() {
 			l.disputed.Add(open.Challenge.Gap.Exporter)
 		}
@@ -109,7 +85,7 @@ func (l *Ledger) loadDisputedLedgers() {
 // handleChallenge opens a verified challenge. An auditor has one open challenge per
 // exporter, which limits its rate and leaves the other auditors unaffected.
 func (l *Ledger) handleChallenge(id receipt.OrderID, submitted *challenge.Challenge) {
-	open := &OpenChallenge{Challenge: *submitted, openedHeight: l.block.Height, countedHeight: l.block.Height - 1}
+	open := &openChallenge{Challenge: *submitted, openedHeight: l.block.Height, countedHeight: l.block.Height - 1}
 	value, found := l.challenges.Get(open.makeKey())
 	if found && !decodeOpenChallenge(value).Challenge.Gap.Equal(&submitted.Gap) {
 		l.rejectRequest(id, message.ReasonChallengeOpen)
@@ -130,7 +106,7 @@ func (l *Ledger) handleAnswer(id receipt.OrderID, gap *challenge.Gap, deadline r
 		l.answeredGaps.Put(key, binary.BigEndian.AppendUint64(nil, uint64(deadline)))
 		l.retention.addTimer(deadline+1, timerAnsweredGap, key)
 	}
-	for _, open := range l.ListChallenges() {
+	for _, open := range l.listChallenges() {
 		if open.Challenge.Gap.Equal(gap) {
 			l.maybeRecordLateAnswer(open)
 			l.challenges.Delete(open.makeKey())
@@ -161,7 +137,7 @@ func (l *Ledger) canAnswerChallenge(exporter label.LedgerID) bool {
 	return !l.block.Unresponsive.Contains(exporter) && l.hasAnnouncedRules(exporter, rulesVersion2)
 }
 
-func (l *Ledger) scheduleChallengeCheck(open *OpenChallenge) {
+func (l *Ledger) scheduleChallengeCheck(open *openChallenge) {
 	exporter, delay := open.Challenge.Gap.Exporter, idleChallengeCheckInterval
 	// An exporter that has never sent to this ledger announces its rules ahead of its first reply.
 	mayAnnounce := l.getProbeState(exporter).repliedHeight < open.openedHeight && !l.block.Unresponsive.Contains(exporter)
@@ -205,20 +181,14 @@ func (l *Ledger) checkChallenge(argument []byte) {
 	}
 }
 
-// openChallengePayload decodes the payload of a Challenge or Answer request and, with verify, checks it.
-func (p *preparer) openChallengePayload(body *requestBody, verify bool) error {
+// openChallengePayload decodes the payload of a Challenge or Answer request.
+func (p *preparer) openChallengePayload(body *requestBody) error {
 	if body.Kind == message.RequestAnswer {
 		answer, err := codec.Parse[challenge.Answer](body.Payload)
 		body.answeredGap = &answer.Gap
-		if err != nil || !verify {
-			return err
-		}
-		return answer.Verify(p.keyring)
+		return err
 	}
 	submission, err := codec.Parse[challenge.Submission](body.Payload)
 	body.challenge = &submission.Challenge
-	if err != nil || !verify {
-		return err
-	}
-	return submission.Verify(p.keyring, p.verifyAuditor)
+	return err
 }

@@ -44,20 +44,6 @@ func (l *Ledger) confirmRecord(holder *record, issuer label.LedgerID) {
 	l.emitEndorsement(holder, l.maybeEndorseRecord(holder))
 }
 
-// GetPendingIssuers returns the issuers that have not confirmed the state of id that transit has produced here.
-// A state that has left before rulesVersion3 has none.
-func (l *Ledger) GetPendingIssuers(id receipt.ID, transit receipt.Digest) (issuers label.Set) {
-	l.refreshCache()
-	var holder record
-	if l.findRecord(id, &holder, func(candidate *record) bool { return !candidate.isConfirmed() && candidate.transit == transit }) {
-		return holder.pendingIssuers
-	}
-	if value, found := l.exportedPins.Get(transit[:originSize]); found {
-		issuers, _ = cutSet(value)
-	}
-	return issuers
-}
-
 func computeReturnedDigest(exported *record) receipt.Digest {
 	return receipt.ReturnedDigest(receipt.TransitDigest(exported.state.Digest(), exported.outgoing.orderID, exported.outgoing.position))
 }
@@ -118,7 +104,7 @@ func (l *Ledger) isStillMissing(orderID *receipt.OrderID, missing *missingConfir
 	case missing.group.inputCount == 0:
 		return false
 	case missing.group.issuer == l.id:
-		return !l.IsRegistered(missing.transit)
+		return !l.isRegistered(missing.transit)
 	}
 	return !l.getEarlyConfirms(makeEarlyConfirmKey(orderID, &missing.transit)).Contains(missing.group.issuer) && !l.hasConfirmExport(orderID, missing.group)
 }
@@ -141,7 +127,7 @@ func (l *Ledger) countConfirmations(orderID receipt.OrderID, count uint32) {
 func (l *Ledger) handleDispute(dispute *preparedMessage) {
 	holder := &l.record
 	// The receipt may have been transferred since. The issuer's Confirm of its current version clears the dispute.
-	mayHaveSettled := l.block.Time > dispute.OrderID.Deadline() || l.orderDecisions.getDecision(&dispute.OrderID).state == DecisionSettled
+	mayHaveSettled := l.block.Time > dispute.OrderID.Deadline() || l.orderDecisions.getDecision(&dispute.OrderID).state == decisionSettled
 	mayBeSuccessor := func(candidate *record) bool {
 		return mayHaveSettled && candidate.pendingIssuers.Contains(dispute.Author)
 	}

@@ -72,10 +72,6 @@ func (l *Ledger) loadSlotContents(key receipt.ID) slotContents {
 // mayConflict is a cheap part of assignSlots. It finds a repeated version, whose
 // order should be refused at once, since no issuer will confirm it.
 func (l *Ledger) mayConflict(inputs []message.SettledInput) bool {
-	if len(inputs) > 1 {
-		l.prefetchArrivals(inputs)
-		l.store.FinishPrefetches()
-	}
 	for index := range inputs {
 		input := &inputs[index]
 		stored := l.getTombstone(input.ID)

@@ -19,8 +19,8 @@ type preparedContradiction struct {
 	merged *message.SettledInput
 }
 
-// openContradiction decodes the payload of a Contradiction request and, with verify, checks its proofs.
-func (p *preparer) openContradiction(body *requestBody, verify bool) error {
+// openContradiction decodes the payload of a Contradiction request.
+func (p *preparer) openContradiction(body *requestBody) error {
 	contradiction, err := codec.Parse[challenge.Contradiction](body.Payload)
 	if err != nil {
 		return err
@@ -33,10 +33,7 @@ func (p *preparer) openContradiction(body *requestBody, verify bool) error {
 		return err
 	}
 	body.contradiction = &preparedContradiction{contradiction.Export.Author(), contradiction.ComputeExportTime(), contradiction.Witness.Certified.Header.Epoch, merged}
-	if !verify {
-		return nil
-	}
-	return contradiction.VerifyProofs(p.keyring)
+	return nil
 }
 
 // handleContradiction disputes the issuer permanently.
@@ -45,7 +42,7 @@ func (l *Ledger) handleContradiction(id receipt.OrderID, contradiction *prepared
 	// Under earlier rules, an honest issuer exports the copy that it has restored after a false Return.
 	announcedAt := receipt.Timestamp(l.getLedgerCounter(settingVersion3Times, issuer))
 	// Replaced keys can certify an event that this ledger never had.
-	hasReplacedKeys := contradiction.witnessEpoch != l.KeyEpoch()
+	hasReplacedKeys := contradiction.witnessEpoch != l.keyEpoch()
 	if hasReplacedKeys || announcedAt == 0 || contradiction.exportTime <= announcedAt || contradiction.merged != nil && !l.hasConsumedBackingOf(contradiction.merged, issuer) {
 		l.rejectRequest(id, message.ReasonNotConfirmed)
 		return

@@ -8,79 +8,63 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// Errors of PreparedRequest.Err and CheckRequest, besides message.ErrMalformedRequest.
+// Errors of preparedRequest.Err and checkRequest, besides message.ErrMalformedRequest.
 var (
-	ErrWrongLedger      = errors.New("request is for another ledger")
-	ErrInvalidSignature = errors.New("missing or invalid signature")
-	ErrInvalidProof     = errors.New("invalid proof")
-	ErrUnknownLedger    = errors.New("ledger is not in the manifest")
-	ErrAlreadyDecided   = errors.New("request is already decided")
-	ErrDeadlinePassed   = errors.New("deadline has passed")
-	ErrDeadlineTooFar   = errors.New("deadline is too far in the future")
-	ErrRulesTooOld      = errors.New("execution rules are too old")
+	errWrongLedger      = errors.New("request is for another ledger")
+	errInvalidSignature = errors.New("missing or invalid signature")
+	errInvalidProof     = errors.New("invalid proof")
+	errUnknownLedger    = errors.New("ledger is not in the manifest")
+	errAlreadyDecided   = errors.New("request is already decided")
+	errDeadlinePassed   = errors.New("deadline has passed")
+	errDeadlineTooFar   = errors.New("deadline is too far in the future")
+	errRulesTooOld      = errors.New("execution rules are too old")
 )
 
-// DecisionState is how far a ledger has taken a request.
-type DecisionState uint8
+// decisionState is how far a ledger has taken a request.
+type decisionState uint8
 
 // The decision states.
 const (
-	// DecisionNone means that replicated state has no record. Records are pruned after the deadline.
-	DecisionNone DecisionState = iota
-	// DecisionExported means that this source exported the order. It has no outcome event so far.
-	DecisionExported
-	// DecisionRejected has an EventRejected.
-	DecisionRejected
-	// DecisionCompleted has the outcome event of a request that is not an order.
-	DecisionCompleted
-	// DecisionSettled has an EventSettled.
-	DecisionSettled
-	// DecisionRefused has an EventRefused.
-	DecisionRefused
+	// decisionNone means that replicated state has no record. Records are pruned after the deadline.
+	decisionNone decisionState = iota
+	// decisionExported means that this source exported the order. It has no outcome event so far.
+	decisionExported
+	// decisionRejected has an EventRejected.
+	decisionRejected
+	// decisionCompleted has the outcome event of a request that is not an order.
+	decisionCompleted
+	// decisionSettled has an EventSettled.
+	decisionSettled
+	// decisionRefused has an EventRefused.
+	decisionRefused
 )
 
 type decision struct {
-	state DecisionState
+	state decisionState
 	// reason is kept only by an individual record, which every refusal has.
 	reason message.Reason
 	height uint64
 }
 
-// FindDecision returns this ledger's decision on a request and the height of
-// its block. A destination's decision takes precedence over a source's.
-func (l *Ledger) FindDecision(id receipt.OrderID) (height uint64, state DecisionState) {
-	found := l.orderDecisions.getDecision(&id)
-	if found.state == DecisionNone {
-		found = l.requestDecisions.getDecision(&id)
-	}
-	return found.height, found.state
-}
-
-// FindRequestHeight returns the height of the block that had the request as an
-// input, or 0. The destination's decision on an order can be in a later block.
-func (l *Ledger) FindRequestHeight(id receipt.OrderID) uint64 {
-	return l.requestDecisions.getDecision(&id).height
-}
-
-// CheckRequest returns why a block with time now would drop request without an
+// checkRequest returns why a block with time now would drop request without an
 // event, or nil if it would decide it.
-func (l *Ledger) CheckRequest(request *PreparedRequest, now receipt.Timestamp) error {
+func (l *Ledger) checkRequest(request *preparedRequest, now receipt.Timestamp) error {
 	if request.Err != nil {
 		return request.Err
 	}
 	l.refreshCache()
 	switch deadline := request.ID.Deadline(); {
 	case l.requestDecisions.hasDecision(&request.ID):
-		return ErrAlreadyDecided
+		return errAlreadyDecided
 	case !l.supportsRules(getRequiredRulesVersion(request.body.Kind)):
 		return fmt.Errorf("%w: a %v request needs newer rules than version %d; upgrade all replicas",
-			ErrRulesTooOld, request.body.Kind, l.rulesVersion)
+			errRulesTooOld, request.body.Kind, l.rulesVersion)
 	case deadline < now:
-		return fmt.Errorf("%w: deadline is %v, ledger time is %v", ErrDeadlinePassed, deadline, now)
+		return fmt.Errorf("%w: deadline is %v, ledger time is %v", errDeadlinePassed, deadline, now)
 	case deadline > now.Add(message.MaxLifetime):
-		return fmt.Errorf("%w: deadline is %v, ledger time is %v, limit is %v", ErrDeadlineTooFar, deadline, now, message.MaxLifetime)
+		return fmt.Errorf("%w: deadline is %v, ledger time is %v, limit is %v", errDeadlineTooFar, deadline, now, message.MaxLifetime)
 	case !l.knownLedgers.Contains(request.highestLedger):
-		return fmt.Errorf("%w: ledger is %d, expected less than %d", ErrUnknownLedger, request.highestLedger, l.knownLedgers.Len())
+		return fmt.Errorf("%w: ledger is %d, expected less than %d", errUnknownLedger, request.highestLedger, l.knownLedgers.Len())
 	case request.body.Kind != message.RequestOrder:
 		return l.checkKeyChanges(request)
 	}
@@ -88,8 +72,8 @@ func (l *Ledger) CheckRequest(request *PreparedRequest, now receipt.Timestamp) e
 }
 
 // decideRequest makes retries of the request no-ops until its deadline, after
-// which CheckRequest drops them anyway.
-func (l *Ledger) decideRequest(id *receipt.OrderID, state DecisionState, reason message.Reason) {
+// which checkRequest drops them anyway.
+func (l *Ledger) decideRequest(id *receipt.OrderID, state decisionState, reason message.Reason) {
 	decided := decision{state, reason, l.block.Height}
 	isGrouped := l.maybeGroupDecision(&l.requestDecisions, timerRequestGroup, id, decided, l.id)
 	if !isGrouped {
@@ -99,11 +83,11 @@ func (l *Ledger) decideRequest(id *receipt.OrderID, state DecisionState, reason 
 }
 
 func (l *Ledger) rejectRequest(id receipt.OrderID, reason message.Reason) {
-	l.decideRequest(&id, DecisionRejected, reason)
+	l.decideRequest(&id, decisionRejected, reason)
 	l.emitEvent(&message.Event{Kind: message.EventRejected, ID: id, Reason: reason})
 }
 
 func (l *Ledger) completeRequest(outcome *message.Event) {
-	l.decideRequest(&outcome.ID, DecisionCompleted, message.ReasonNone)
+	l.decideRequest(&outcome.ID, decisionCompleted, message.ReasonNone)
 	l.emitEvent(outcome)
 }

@@ -40,7 +40,7 @@ func (b *decisionBatch) getEntry(position int) *groupedDecision {
 
 func (b *decisionBatch) iterateEntries(yield func(*groupedDecision) bool) {
 	for position := range batchDecisionCount {
-		if entry := b.getEntry(position); entry.getState() == DecisionNone || !yield(entry) {
+		if entry := b.getEntry(position); entry.getState() == decisionNone || !yield(entry) {
 			return
 		}
 	}
@@ -71,7 +71,7 @@ type idSuffix [idSuffixSize]byte
 func getIDSuffix(id *receipt.OrderID) *idSuffix { return (*idSuffix)(id[omittedIDSize:]) }
 
 func (d *groupedDecision) getIDSuffix() *idSuffix    { return (*idSuffix)(d[:]) }
-func (d *groupedDecision) getState() DecisionState   { return DecisionState(d[idSuffixSize]) }
+func (d *groupedDecision) getState() decisionState   { return decisionState(d[idSuffixSize]) }
 func (d *groupedDecision) getSource() label.LedgerID { return label.LedgerID(d[idSuffixSize+1]) }
 
 // makeID takes the end of the decision's group.

@@ -25,10 +25,10 @@ func (l *Ledger) maybeGroupDecision(decisions *decisionStore, kind timerKind, id
 }
 
 // decideOrder records the destination's decision on an order that the sources in exported have exported.
-func (l *Ledger) decideOrder(orderID *receipt.OrderID, state DecisionState, reason message.Reason, exported label.Set) {
+func (l *Ledger) decideOrder(orderID *receipt.OrderID, state decisionState, reason message.Reason, exported label.Set) {
 	decided := decision{state, reason, l.block.Height}
 	// A refused order may have a waitingOrder record, which is pruned with the decision.
-	isGrouped := state == DecisionSettled && exported.Len() == 1 &&
+	isGrouped := state == decisionSettled && exported.Len() == 1 &&
 		l.maybeGroupDecision(&l.orderDecisions, timerOrderGroup, orderID, decided, exported.First())
 	if !isGrouped {
 		l.putIndividualOrderDecision(orderID, decided, exported)

@@ -84,19 +84,15 @@ func (s *decisionStore) hashID(id *idSuffix) uint32 {
 	return uint32(maphash.Bytes(s.seed, id[:]))
 }
 
-func (s *decisionStore) countDecisions() int {
-	return s.individual.Len() + s.loadGroupedCount()
-}
-
 func (s *decisionStore) loadGroupedCount() int { return int(getUint64(s.counts, groupedCountKey)) }
 
 func (s *decisionStore) hasDecision(id *receipt.OrderID) bool {
-	return s.getDecision(id).state != DecisionNone
+	return s.getDecision(id).state != decisionNone
 }
 
 func (s *decisionStore) getDecision(id *receipt.OrderID) (result decision) {
 	if value, found := s.individual.Get(id[:]); found {
-		return decision{DecisionState(value[0]), message.Reason(value[1]), binary.BigEndian.Uint64(value[2:])}
+		return decision{decisionState(value[0]), message.Reason(value[1]), binary.BigEndian.Uint64(value[2:])}
 	}
 	group := s.findGroup(computeGroupEnd(id))
 	if group == nil {
@@ -110,17 +106,9 @@ func (s *decisionStore) getDecision(id *receipt.OrderID) (result decision) {
 		if entry := batch.getEntry(position); *entry.getIDSuffix() == *getIDSuffix(id) {
 			result = batch.makeDecision(entry)
 		}
-		return result.state == DecisionNone
+		return result.state == decisionNone
 	})
 	return result
-}
-
-func (s *decisionStore) prefetchDecision(id *receipt.OrderID) {
-	s.individual.PrefetchAbsentNow(id[:])
-	group := s.findGroup(computeGroupEnd(id))
-	if group != nil {
-		group.index.prefetchHash(s.hashID(getIDSuffix(id)))
-	}
 }
 
 func (s *decisionStore) putIndividualDecision(id *receipt.OrderID, decided decision) {

@@ -53,13 +53,12 @@ func (l *Ledger) handleDecodedExport(export heldExport) {
 	if export.isForDestination {
 		var summary exportSummary
 		summary.summarizeExport(export.preparedMessage)
-		l.handleExport(&summary, export.plan, func() heldExport { return export })
+		l.handleExport(&summary, export)
 	}
 }
 
-// handleExport decides an order, or holds the Export until it can. An Export that
-// has a plan and settles at once needs no call of getStatement. plan may be nil.
-func (l *Ledger) handleExport(export *exportSummary, plan *settlementPlan, getStatement func() heldExport) {
+// handleExport decides an order, or holds the Export until it can.
+func (l *Ledger) handleExport(export *exportSummary, statement heldExport) {
 	orderID := export.orderID
 	if !l.isAdmissible(export.author, &orderID) {
 		return
@@ -68,11 +67,11 @@ func (l *Ledger) handleExport(export *exportSummary, plan *settlementPlan, getSt
 	if waiting.exported.Contains(export.author) {
 		return
 	}
-	if decided := l.orderDecisions.getDecision(&orderID); decided.state != DecisionNone {
-		if decided.state == DecisionRefused && isWaiting {
+	if decided := l.orderDecisions.getDecision(&orderID); decided.state != decisionNone {
+		if decided.state == decisionRefused && isWaiting {
 			waiting.exported.Add(export.author)
 			l.putWaitingOrder(orderID, &waiting)
-			l.returnLateExport(getStatement(), decided.reason)
+			l.returnLateExport(statement, decided.reason)
 		}
 		return
 	}
@@ -88,9 +87,7 @@ func (l *Ledger) handleExport(export *exportSummary, plan *settlementPlan, getSt
 	isEvaluatedNow := export.sources.Len() == 1 && (export.author == l.id || !l.isOverBudget())
 	if reason == message.ReasonNone && isEvaluatedNow {
 		// Most orders become pending or settle here, without a round trip through the tables of waiting orders.
-		if plan == nil {
-			plan = l.planSettlement([]heldExport{getStatement()})
-		}
+		plan := l.planSettlement([]heldExport{statement})
 		l.chargePlan(plan)
 		waiting.confirmedBy = l.peekConfirmExports(&orderID, plan.groups)
 		isPending := waiting.confirmedBy.IsEmpty() && l.maybeAddPendingOrder(export, plan)
@@ -107,7 +104,7 @@ func (l *Ledger) handleExport(export *exportSummary, plan *settlementPlan, getSt
 		l.pinHeight(waiting.firstHeight)
 	}
 	waiting.exported.Add(export.author)
-	l.holdExport(getStatement())
+	l.holdExport(statement)
 	if cause := l.findRefusal(reason, &waiting); cause.reason != message.ReasonNone {
 		l.refuseOrder(orderID, &waiting, cause)
 		return
@@ -183,7 +180,7 @@ func (l *Ledger) evaluateWaitingOrder(orderID receipt.OrderID) {
 // refuseOrder returns every held Export. The waitingOrder record stays while
 // other sources may still export, so that each of them gets one Return.
 func (l *Ledger) refuseOrder(orderID receipt.OrderID, waiting *waitingOrder, cause refusal) {
-	l.decideOrder(&orderID, DecisionRefused, cause.reason, waiting.exported)
+	l.decideOrder(&orderID, decisionRefused, cause.reason, waiting.exported)
 	l.emitEvent(cause.makeEvent(message.EventRefused, orderID))
 	l.returnHeldExports(orderID, waiting, cause.reason)
 	if waiting.exported == waiting.sources {
@@ -205,10 +202,6 @@ func (l *Ledger) putHeldExport(orderID *receipt.OrderID, source label.LedgerID, 
 
 func (l *Ledger) loadHeldExports(orderID receipt.OrderID, sources label.Set) []heldExport {
 	exports := make([]heldExport, 0, sources.Len())
-	for source := range sources.All() {
-		l.heldExports.Prefetch(makeHeldExportKey(&orderID, source)[:])
-	}
-	l.store.FinishPrefetches()
 	for source := range sources.All() {
 		if value, found := l.heldExports.Get(makeHeldExportKey(&orderID, source)[:]); found {
 			l.chargeWork(len(value))

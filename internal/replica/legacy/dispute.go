@@ -9,28 +9,28 @@ import (
 )
 
 const (
-	// DisputeDelay is how long a step stays parked before its issuer disputes it,
+	// disputeDelay is how long a step stays parked before its issuer disputes it,
 	// if the missing statement is known not to be in transit.
-	DisputeDelay = 3 * time.Second
-	// SilenceTimeout is how long a dispute waits for a channel that delivers
+	disputeDelay = 3 * time.Second
+	// silenceTimeout is how long a dispute waits for a channel that delivers
 	// neither the reply to a Probe nor a backlog. It covers a ledger's restart.
-	SilenceTimeout = time.Minute
-	// BacklogTimeout is how long a dispute waits in all, since a liar can imitate a backlog.
-	BacklogTimeout = 5 * time.Minute
-	// probeDelay leaves a second for the reply to a Probe before DisputeDelay ends.
-	probeDelay = DisputeDelay - time.Second
+	silenceTimeout = time.Minute
+	// backlogTimeout is how long a dispute waits in all, since a liar can imitate a backlog.
+	backlogTimeout = 5 * time.Minute
+	// probeDelay leaves a second for the reply to a Probe before disputeDelay ends.
+	probeDelay = disputeDelay - time.Second
 	// maxBlockStepChecks is the number of checked or disputed steps after which a block
 	// starts no further batch of timers. A flood's steps are on disk, at about 10 µs each.
 	maxBlockStepChecks = 1024
 
-	maxSilentCount = byte(SilenceTimeout / DisputeDelay)
-	maxCheckCount  = byte(BacklogTimeout / DisputeDelay)
+	maxSilentCount = byte(silenceTimeout / disputeDelay)
+	maxCheckCount  = byte(backlogTimeout / disputeDelay)
 )
 
 // stepCheck is the argument of a timerStepCheck. Timeouts count checks and not
 // block time, so that the time for which this ledger was down does not count.
 type stepCheck struct {
-	key StepKey
+	key stepKey
 	// silentCount is the number of successive checks without progress of the awaited channel.
 	checkCount, silentCount byte
 }
@@ -51,7 +51,7 @@ func (l *Ledger) maybeStartStepChecks(step *registryStep, missing *consumedDiges
 	if len(step.consumed) == 1 && l.isPending(missing.digest) {
 		return
 	}
-	delay := DisputeDelay
+	delay := disputeDelay
 	if l.mayBeInTransit(step, missing.source) {
 		delay = probeDelay
 	}
@@ -66,13 +66,13 @@ func (l *Ledger) mayBeInTransit(step *registryStep, sender label.LedgerID) bool 
 
 // checkParkedStep disputes a step that is still parked, unless the missing statement may yet arrive.
 func (l *Ledger) checkParkedStep(argument []byte, due receipt.Timestamp) {
-	check, step := stepCheck{key: StepKey(argument[2:]), checkCount: argument[0] + 1}, &l.step
+	check, step := stepCheck{key: stepKey(argument[2:]), checkCount: argument[0] + 1}, &l.step
 	l.stepCheckCount++
 	if !l.loadParkedStep(check.key) || !l.isPending(step.produced[0]) {
 		return
 	}
 	missing := l.findAwaitedDigest(step)
-	if l.rulesVersion >= rulesVersion3 && l.IsRegistered(missing.digest) {
+	if l.rulesVersion >= rulesVersion3 && l.isRegistered(missing.digest) {
 		return // The step has a timerReadyStep.
 	}
 	mayArrive := l.isPending(missing.digest)
@@ -83,11 +83,11 @@ func (l *Ledger) checkParkedStep(argument []byte, due receipt.Timestamp) {
 			check.silentCount = argument[1] + 1
 		}
 	}
-	switch earliest := step.receivedAt.Add(DisputeDelay); {
+	switch earliest := step.receivedAt.Add(disputeDelay); {
 	case l.block.Time <= earliest:
 		l.scheduleStepCheck(earliest, stepCheck{key: check.key})
 	case mayArrive && !check.hasTimedOut():
-		l.scheduleStepCheck(l.block.Time.Add(DisputeDelay-deadlineResolution), check)
+		l.scheduleStepCheck(l.block.Time.Add(disputeDelay-deadlineResolution), check)
 	default:
 		l.disputeStep(step)
 		l.disputeDependentSteps()
@@ -98,7 +98,7 @@ func (l *Ledger) checkParkedStep(argument []byte, due receipt.Timestamp) {
 // the check before the one at due, without passing parkedAt.
 func (l *Ledger) isDeliveringBacklog(sender label.LedgerID, parkedAt, due receipt.Timestamp) bool {
 	state := &l.channelStates[sender]
-	return state.clock <= parkedAt && state.appliedAt >= due.Add(-DisputeDelay)
+	return state.clock <= parkedAt && state.appliedAt >= due.Add(-disputeDelay)
 }
 
 // disputeStep queues the steps that depend on step. Only the holder of a state gets a Dispute.
@@ -116,8 +116,8 @@ func (l *Ledger) disputeStep(step *registryStep) {
 
 // disputeDependentSteps disputes the queued steps, in later blocks if they are too many. It overwrites l.step.
 func (l *Ledger) disputeDependentSteps() {
-	for offset := 0; offset < len(l.readySteps); offset += len(StepKey{}) {
-		key := StepKey(l.readySteps[offset:])
+	for offset := 0; offset < len(l.readySteps); offset += len(stepKey{}) {
+		key := stepKey(l.readySteps[offset:])
 		l.stepCheckCount++
 		if l.stepCheckCount > 2*maxBlockStepChecks {
 			l.scheduleStepCheck(l.block.Time, stepCheck{key: key, checkCount: maxCheckCount})

@@ -17,17 +17,17 @@ const (
 	maxDisputePostponements = 20
 )
 
-func (l *Ledger) scheduleDispute(key StepKey, postponementCount byte) {
+func (l *Ledger) scheduleDispute(key stepKey, postponementCount byte) {
 	argument := [1 + len(key)]byte{postponementCount}
 	copy(argument[1:], key[:])
-	l.deadlines.addTimer(l.block.Time.Add(DisputeDelay), timerDispute, argument[:])
+	l.deadlines.addTimer(l.block.Time.Add(disputeDelay), timerDispute, argument[:])
 }
 
 // maybeDisputeStep disputes a step that is still parked. If this issuer was
 // stalled, or is still applying batches older than the step, the missing
-// statement may be in its own backlog, so it waits for another DisputeDelay.
+// statement may be in its own backlog, so it waits for another disputeDelay.
 func (l *Ledger) maybeDisputeStep(argument []byte, due receipt.Timestamp) {
-	postponementCount, key := argument[0], StepKey(argument[1:])
+	postponementCount, key := argument[0], stepKey(argument[1:])
 	if !l.loadParkedStep(key) {
 		return
 	}

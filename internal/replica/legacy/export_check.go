@@ -2,10 +2,12 @@ package legacy
 
 import (
 	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/transition"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
+
+// decisionHorizon is how long before its deadline a destination can settle an order.
+const decisionHorizon = 2 * message.MaxLifetime
 
 // maxExportBytes lets the evidence of any two Exports that other ledgers have saved fit in a request.
 const maxExportBytes = maxProvableStatementBytes / 2
@@ -42,7 +44,7 @@ func (l *Ledger) checkExport(export *exportSummary) message.Reason {
 	switch deadline := export.orderID.Deadline(); {
 	case l.block.Time > deadline:
 		return message.ReasonExpired
-	case l.block.Time.Add(transition.DecisionHorizon) < deadline:
+	case l.block.Time.Add(decisionHorizon) < deadline:
 		// This bounds the part of the archive that must lack a settlement for the order to have expired.
 		return message.ReasonClockSkew
 	case l.isRetired():

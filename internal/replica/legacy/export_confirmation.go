@@ -70,6 +70,24 @@ func (l *Ledger) hasConfirmExport(orderID *receipt.OrderID, group inputGroup) bo
 	return l.rulesVersion >= rulesVersion2 && group.issuer != l.id && l.getEarlyConfirms(group.makeEarlyConfirmKey(orderID)).Contains(group.issuer)
 }
 
+// blockConfirm is an encoded ConfirmExport in the current block.
+type blockConfirm struct {
+	issuer  label.LedgerID
+	encoded string
+}
+
+func collectBlockConfirms(batches []preparedBatch) map[blockConfirm]bool {
+	confirms := map[blockConfirm]bool{}
+	for _, batch := range batches {
+		for _, encoded := range batch.Encoded {
+			if message.PeekKind(encoded) == message.KindConfirmExport {
+				confirms[blockConfirm{batch.Sender, string(encoded)}] = true
+			}
+		}
+	}
+	return confirms
+}
+
 // peekConfirmExports returns the other issuers of groups, which have one source, if the block has the
 // ConfirmExport of each. The order can then settle without becoming pending.
 func (l *Ledger) peekConfirmExports(orderID *receipt.OrderID, groups []inputGroup) (confirmedBy label.Set) {
@@ -81,8 +99,7 @@ func (l *Ledger) peekConfirmExports(orderID *receipt.OrderID, groups []inputGrou
 			continue
 		}
 		l.encodeBuffer = group.makeConfirmExport(orderID).AppendTo(l.encodeBuffer[:0])
-		_, found := l.blockConfirms.findMessage(blockConfirm{group.issuer, l.encodeBuffer})
-		if !found || l.retired.Contains(group.issuer) {
+		if !l.blockConfirms[blockConfirm{group.issuer, string(l.encodeBuffer)}] || l.retired.Contains(group.issuer) {
 			return label.Set{}
 		}
 		confirmedBy.Add(group.issuer)

@@ -20,13 +20,6 @@ const (
 	refusedFaultKind message.RequestKind = 0
 )
 
-// FaultyLedgers returns the ledgers against which this ledger has committed
-// evidence or the authority's declaration.
-func (l *Ledger) FaultyLedgers() label.Set {
-	l.refreshCache()
-	return l.faulty
-}
-
 // handleAccusation commits verified evidence or a verified declaration.
 func (l *Ledger) handleAccusation(id receipt.OrderID, request *requestBody) {
 	accused := request.accused
@@ -36,7 +29,7 @@ func (l *Ledger) handleAccusation(id receipt.OrderID, request *requestBody) {
 	}
 	// The digests of earlier blocks depend on the order of these writes.
 	l.recordFault(accused, &request.Request)
-	l.decideRequest(&id, DecisionCompleted, message.ReasonNone)
+	l.decideRequest(&id, decisionCompleted, message.ReasonNone)
 	l.announceFault(id, accused, &request.Request)
 }
 
@@ -74,7 +67,7 @@ func (l *Ledger) repeatFaults(peers label.Set) {
 			continue
 		}
 		for accused := range l.faulty.All() {
-			fault, _ := l.FindFault(accused)
+			fault, _ := l.findFault(accused)
 			l.forwardFault(&fault, label.NewSet(peer))
 		}
 	}
@@ -155,19 +148,12 @@ func decodeFault(key, value []byte) Fault {
 	}
 }
 
-// FindFault returns what made accused faulty at this ledger.
-func (l *Ledger) FindFault(accused label.LedgerID) (Fault, bool) {
+// findFault returns what made accused faulty at this ledger.
+func (l *Ledger) findFault(accused label.LedgerID) (Fault, bool) {
 	key := []byte{byte(accused)}
 	value, found := l.faults.Get(key)
 	if !found {
 		return Fault{}, false
 	}
 	return decodeFault(key, bytes.Clone(value)), true
-}
-
-// ScanForwardedFaults visits the accusations that other ledgers have
-// forwarded against ledgers that are not yet faulty here. The fault of a sender and an accused
-// ledger changes only with its Time. Its Payload may not verify, and is valid only during the call.
-func (l *Ledger) ScanForwardedFaults(visit func(sender label.LedgerID, fault Fault) bool) {
-	l.forwardedFaults.Scan(0, func(key, value []byte) bool { return visit(label.LedgerID(key[1]), decodeFault(key, value)) })
 }

@@ -2,13 +2,8 @@ package legacy
 
 import "github.com/tevora-clearing/tessera/label"
 
-// CountFaultyBytes returns the size of the messages that sender has delivered since it became faulty, and of their Returns.
-func (l *Ledger) CountFaultyBytes(sender label.LedgerID) int {
-	return l.getLedgerCounter(settingFaultyBytes, sender)
-}
-
 // maybeAddFaultyBytes keeps the use of a faulty ledger's quota in replicated state, where it outlasts restarts and leaders.
-func (l *Ledger) maybeAddFaultyBytes(batch *PreparedBatch) {
+func (l *Ledger) maybeAddFaultyBytes(batch *Batch) {
 	byteCount := 0
 	for _, encoded := range batch.Encoded {
 		byteCount += len(encoded)

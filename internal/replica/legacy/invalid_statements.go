@@ -30,17 +30,5 @@ func (l *Ledger) recordInvalidStatement(author label.LedgerID, size int) {
 
 // isFinalInvalidStatement reports whether a value of invalidStatements stays, and pins its block, until its author is faulty.
 func (l *Ledger) isFinalInvalidStatement(value []byte) bool {
-	return l.loadRulesVersion() < rulesVersion3 || binary.BigEndian.Uint64(value)&provableFlag != 0
-}
-
-func decodeInvalidStatementHeight(value []byte) uint64 {
-	return binary.BigEndian.Uint64(value) &^ provableFlag
-}
-
-// ScanInvalidStatements visits each ledger that has sent a statement that is invalid in
-// itself and is not yet faulty, with the height of this ledger's block that has the evidence.
-func (l *Ledger) ScanInvalidStatements(visit func(author label.LedgerID, height uint64) bool) {
-	l.invalidStatements.Scan(0, func(key, value []byte) bool {
-		return visit(label.LedgerID(key[0]), decodeInvalidStatementHeight(value))
-	})
+	return l.GetStoredRulesVersion() < rulesVersion3 || binary.BigEndian.Uint64(value)&provableFlag != 0
 }

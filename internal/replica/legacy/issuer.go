@@ -13,19 +13,18 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// IssuerTotal is the quantity of one kind that this ledger has issued and redeemed.
-type IssuerTotal struct {
+// issuerTotal is the quantity of one kind that this ledger has issued and redeemed.
+type issuerTotal struct {
 	Kind             string
 	Issued, Redeemed *big.Int
 }
 
 // handleIssue creates a registered, confirmed receipt for each new warrant number.
 func (l *Ledger) handleIssue(id receipt.OrderID, request *requestBody) {
-	if l.GetWarrantMigration().BlocksIssuance() {
+	if l.getWarrantMigration().BlocksIssuance() {
 		l.rejectRequest(id, message.ReasonWarrantsNotMigrated)
 		return
 	}
-	l.prefetchIssuedStates(request.issued)
 	for index := range request.issued {
 		if l.hasAnyRecord(request.issued[index].state.ID) {
 			l.rejectRequest(id, message.ReasonConflict)
@@ -34,7 +33,7 @@ func (l *Ledger) handleIssue(id receipt.OrderID, request *requestBody) {
 	}
 	event := message.Event{Kind: message.EventIssued, ID: id, Warrants: make([]message.WarrantDetails, 0, len(request.issued))}
 	created := record{label: label.New(l.id)}
-	totals := map[string]IssuerTotal{}
+	totals := map[string]issuerTotal{}
 	var quantity big.Int
 	l.views = l.views[:0]
 	for index := range request.issued {
@@ -99,17 +98,17 @@ func (l *Ledger) checkRedeem(input *receipt.Input) message.Reason {
 	return message.ReasonNone
 }
 
-func (l *Ledger) getIssuerTotal(kind string) IssuerTotal {
+func (l *Ledger) getIssuerTotal(kind string) issuerTotal {
 	key := hashing.Sum256([]byte(kind))
 	if value, found := l.totals.Get(key[:]); found {
 		return decodeIssuerTotal(value)
 	}
-	return IssuerTotal{Kind: kind, Issued: new(big.Int), Redeemed: new(big.Int)}
+	return issuerTotal{Kind: kind, Issued: new(big.Int), Redeemed: new(big.Int)}
 }
 
-func decodeIssuerTotal(value []byte) IssuerTotal {
+func decodeIssuerTotal(value []byte) issuerTotal {
 	reader := codec.NewReader(value)
-	total := IssuerTotal{
+	total := issuerTotal{
 		Kind:   string(reader.ReadBytes()),
 		Issued: new(big.Int).SetBytes(reader.ReadBytes()), Redeemed: new(big.Int).SetBytes(reader.ReadBytes()),
 	}
@@ -117,7 +116,7 @@ func decodeIssuerTotal(value []byte) IssuerTotal {
 	return total
 }
 
-func (l *Ledger) putIssuerTotal(total IssuerTotal) {
+func (l *Ledger) putIssuerTotal(total issuerTotal) {
 	key := hashing.Sum256([]byte(total.Kind))
 	value := codec.AppendBytes(codec.AppendString(nil, total.Kind), total.Issued.Bytes())
 	l.totals.Put(key[:], codec.AppendBytes(value, total.Redeemed.Bytes()))

@@ -2,7 +2,6 @@ package legacy
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
@@ -27,27 +26,16 @@ func (p *preparer) isSignedBy(key receipt.PublicKey, id receipt.OrderID, request
 	return signature.Verify(p.verifier, signing.Item{PublicKey: key, Digest: id, Signature: request.OperatorSignature})
 }
 
-// selectSigningKey returns the later key of holder that signed request, or else its first key, unverified.
-func (p *preparer) selectSigningKey(holder proof.KeyHolder, id receipt.OrderID, request *message.Request) *receipt.PublicKey {
-	keys := p.keyring.Manifest().ListKeys(holder)
-	for _, key := range slices.Backward(keys[1:]) {
-		if p.isSignedBy(key, id, request) {
-			return &key
-		}
-	}
-	return &keys[0]
-}
-
-// checkKeyChanges is the part of CheckRequest that concerns replaced keys.
-func (l *Ledger) checkKeyChanges(request *PreparedRequest) error {
+// checkKeyChanges is the part of checkRequest that concerns replaced keys.
+func (l *Ledger) checkKeyChanges(request *preparedRequest) error {
 	body := request.body
 	if body.manifest != nil && len(body.manifest.KeyChanges) > 0 && !l.supportsRules(rulesVersion2) {
-		return fmt.Errorf("%w: a manifest with key changes needs newer rules than version %d; upgrade all replicas", ErrRulesTooOld, l.rulesVersion)
+		return fmt.Errorf("%w: a manifest with key changes needs newer rules than version %d; upgrade all replicas", errRulesTooOld, l.rulesVersion)
 	}
 	holder, isSigned := l.getKeyHolder(body.Kind)
 	if isSigned && len(l.manifest.ListKeys(holder)) > 1 && !l.isSignedBy(l.manifest.GetKey(holder), request.ID, &body.Request) {
 		return fmt.Errorf("%w: the current key of %v, %v, did not sign %v request %v",
-			ErrInvalidSignature, holder, l.manifest.GetKey(holder), body.Kind, request.ID)
+			errInvalidSignature, holder, l.manifest.GetKey(holder), body.Kind, request.ID)
 	}
 	return nil
 }

@@ -1,15 +1,9 @@
 // Package legacy holds the frozen rules of versions 0 to 3. They execute the blocks
 // of a ledger from an earlier release, up to and including its upgrade block.
 // The results are certified, so they must never change: see TestRecordedBlocks.
-//
-// PrepareRequests and PrepareBatches decode, hash and verify without state and
-// are safe for concurrent use. Every other method needs the caller's one thread.
 package legacy
 
 import (
-	"hash/maphash"
-
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/challenge"
 	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/indexkey"
 	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
@@ -19,47 +13,50 @@ import (
 	"github.com/tevora-clearing/tessera/signing"
 )
 
-// Config identifies a ledger. Except for Keyring, it must be equal on all the
-// ledger's replicas, at every start.
+// Config identifies a ledger. Its fields are those of ledger.Config.
 type Config struct {
-	ID label.LedgerID
-	// Genesis is the manifest that the ledger was created with.
-	Genesis *proof.Manifest
-	// Keyring verifies evidence and relay proofs in PrepareRequests. Execution never uses it.
-	Keyring *proof.Keyring
-	// VerifyAuditor verifies challenges, likewise.
-	VerifyAuditor challenge.AuditorVerifier
-	// TombstoneMemoryBytes and ParkedStepMemoryBytes limit the memory of those
-	// tables; older records move to the disk. 0 selects the default.
-	// The limits of waiting orders, decisions, early confirmations and timers
-	// are multiples of ParkedStepMemoryBytes.
+	ID                    label.LedgerID
+	Genesis               *proof.Manifest
 	TombstoneMemoryBytes  int
 	ParkedStepMemoryBytes int
+	// RunParallel calls work for each index below count, possibly concurrently, and returns when all calls have.
+	RunParallel func(count int, work func(index int))
 }
 
-// BlockContext holds the inputs of a block besides its requests and batches.
-type BlockContext struct {
+// Block is the input of ExecuteBlock. A quorum has verified its requests and the certificates of its batches.
+type Block struct {
 	Height uint64
 	Time   receipt.Timestamp
 	// Unresponsive holds the ledgers that have stopped acknowledging their channels.
 	Unresponsive label.Set
 	// RulesVersion applies from this block on, if it is above the one in effect.
 	RulesVersion uint8
+	Requests     [][]byte
+	Batches      []Batch
 }
 
-// Ledger executes blocks and answers reads.
+// Batch is one batch of a channel.
+type Batch struct {
+	Sender   label.LedgerID
+	SendTime receipt.Timestamp
+	// SenderHeight is the height of the sender's header that certified the batch.
+	SenderHeight uint64
+	Encoded      [][]byte
+}
+
+// Ledger executes blocks. It is not safe for concurrent use.
 type Ledger struct {
 	preparer
 	tables
 	cache
 
-	block     BlockContext
+	block     Block
 	output    Output
 	ownerKeys []uint64
 	// localMessages holds the encoded messages to this ledger that are not yet applied.
 	localMessages [][]byte
 	// blockConfirms and postponedConfirms are empty outside applyBatches.
-	blockConfirms     blockConfirms
+	blockConfirms     map[blockConfirm]bool
 	postponedConfirms []exportConfirmation
 	// readyOrders holds the waiting orders to evaluate again.
 	readyOrders []receipt.OrderID
@@ -67,15 +64,10 @@ type Ledger struct {
 	pinChanges []pinChange
 	// workBytes counts toward maxPhaseWorkBytes.
 	workBytes int
-	// budgetedRequestCount is the number of the block's requests that started within its budget.
-	budgetedRequestCount int
 	// stepCheckCount counts toward maxBlockStepChecks.
 	stepCheckCount int
 	// prunedDecisionCount counts the decisions of the groups that the block has deleted.
 	prunedDecisionCount int
-	secondSpends        secondSpendFilter
-	// issuerQuotaBytes is the state of ListOversizedIssuers, in which 0 is unknown. It is not replicated.
-	issuerQuotaBytes [label.MaxLedgers]int64
 
 	// Reused buffers. None keeps its contents from one step to the next.
 	record          record
@@ -93,28 +85,21 @@ type Ledger struct {
 	readySteps      []byte
 	pending         pendingOrder
 	exportedDigests []consumedDigest
-	outputPreparer  outputPreparer
 	preimageEncoder preimageEncoder
-	received        preparedMessage
 	order           message.Request
 }
 
 // New declares the ledger's tables in store and returns the ledger.
 func New(config Config, store *table.Store, verifier signing.Verifier) *Ledger {
-	return &Ledger{
-		preparer:      preparer{config.ID, config.Genesis, config.Keyring, config.VerifyAuditor, verifier},
-		tables:        declareTables(&config, store),
-		blockConfirms: blockConfirms{seed: maphash.MakeSeed()},
-	}
+	return &Ledger{preparer: preparer{config.ID, config.Genesis, verifier, config.RunParallel}, tables: declareTables(&config, store)}
 }
 
-// ExecuteBlock applies other ledgers' batches, then the requests, then the due timers.
-// The caller has opened a transaction on the store. A request for which
-// CheckRequest fails is dropped without an event, like one that ListExecutedRequests omits. The arguments are not
-// modified, so they can be executed again after a rollback.
-func (l *Ledger) ExecuteBlock(block BlockContext, requests []PreparedRequest, batches []PreparedBatch, output Output) {
+// ExecuteBlock applies other ledgers' batches, then the requests, then the due timers. The caller has opened a
+// transaction on the store. It returns the index key of every owner whose feed may have an event of the block.
+func (l *Ledger) ExecuteBlock(block Block, output Output) (ownerKeys []uint64) {
+	requests, batches := l.prepareBlock(&block)
 	l.refreshCache()
-	l.block, l.output, l.ownerKeys = block, output, l.ownerKeys[:0]
+	l.block, l.output, l.ownerKeys = block, output, nil
 	l.workBytes = 0
 	l.block.Unresponsive = block.Unresponsive.Union(l.retired)
 	l.maybeRaiseRulesVersion(block.RulesVersion)
@@ -127,34 +112,25 @@ func (l *Ledger) ExecuteBlock(block BlockContext, requests []PreparedRequest, ba
 	l.orderDecisions.flushGroups()
 	l.flushChannels()
 	l.flushPinChanges()
-	l.output = nil
+	l.block, l.output = Block{}, nil
+	return l.ownerKeys
 }
 
-func (l *Ledger) applyRequests(requests []PreparedRequest) {
-	l.workBytes, l.budgetedRequestCount = 0, 0
+func (l *Ledger) applyRequests(requests []preparedRequest) {
+	l.workBytes = 0
 	for index := range requests {
-		if index%prefetchWindow == 0 {
-			l.prefetchRequests(requests[index:min(index+prefetchWindow, len(requests))])
-		}
 		request := &requests[index]
-		if !l.isOverBudget() {
-			l.budgetedRequestCount++
-		} else if isDeferrable(*request) {
+		if l.isOverBudget() && isDeferrable(request) || l.checkRequest(request, l.block.Time) != nil {
 			continue
 		}
-		if l.CheckRequest(request, l.block.Time) == nil {
-			l.handleRequest(request)
-			l.drainLocalWork()
-		}
+		l.handleRequest(request)
+		l.drainLocalWork()
 	}
 }
 
-func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
-	l.workBytes = 0
-	l.blockConfirms.collectMessages(batches)
-	var next messagePosition
-	for batchIndex := range batches {
-		batch := &batches[batchIndex]
+func (l *Ledger) applyBatches(batches []preparedBatch) (messageCount int) {
+	l.workBytes, l.blockConfirms = 0, collectBlockConfirms(batches)
+	for _, batch := range batches {
 		if l.retired.Contains(batch.Sender) {
 			continue
 		}
@@ -162,42 +138,23 @@ func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
 			l.releaseCopyPin(batch.Sender)
 		}
 		l.advanceChannelClock(batch.Sender, batch.SendTime)
-		l.maybeAddFaultyBytes(batch)
-		for index := range batch.Encoded {
-			if messageCount%prefetchWindow == 0 {
-				next = l.prefetchMessages(batches, next)
-			}
-			messageCount++
-			switch summary := batch.getSummary(index); {
-			case summary.isMalformed:
-				if summary.kind.IsStatement() {
-					l.recordInvalidStatement(batch.Sender, len(batch.Encoded[index]))
-				}
-			case summary.needsDecoding() || summary.isForIssuer && l.rulesVersion >= rulesVersion3: // A summary has no preimages.
-				l.handleMessage(l.reloadMessage(batch, index), batch.SenderHeight)
-			default:
-				l.handleSummary(batch, index)
+		l.maybeAddFaultyBytes(batch.Batch)
+		for index, received := range batch.messages {
+			if received != nil {
+				l.handleMessage(received, batch.SenderHeight)
+			} else if encoded := batch.Encoded[index]; message.PeekKind(encoded).IsStatement() {
+				l.recordInvalidStatement(batch.Sender, len(encoded))
 			}
 			l.drainLocalWork()
 		}
+		messageCount += len(batch.messages)
 	}
 	l.applyPostponedConfirms()
-	l.blockConfirms.releasePayload()
+	l.blockConfirms = nil
 	return messageCount
 }
 
-func (l *Ledger) reloadMessage(batch *PreparedBatch, index int) *preparedMessage {
-	batch.reloadStatement(index, &l.received.Statement)
-	l.assignRoles(&l.received, batch.Encoded[index])
-	summary := batch.getSummary(index)
-	l.received.outputs = batch.getOutputs(summary)
-	if summary.hasPlan {
-		l.received.plan = &batch.arena.exports[summary.exportIndex].plan
-	}
-	return &l.received
-}
-
-func (l *Ledger) handleRequest(prepared *PreparedRequest) {
+func (l *Ledger) handleRequest(prepared *preparedRequest) {
 	id, request := prepared.ID, prepared.body
 	switch request.Kind {
 	case message.RequestOrder:

@@ -18,8 +18,8 @@ func (l *Ledger) Manifest() *proof.Manifest {
 	return l.manifest
 }
 
-// KeyEpoch returns the key epoch that certifies the next block.
-func (l *Ledger) KeyEpoch() uint32 {
+// keyEpoch returns the key epoch that certifies the next block.
+func (l *Ledger) keyEpoch() uint32 {
 	if value := l.getSetting(settingKeyEpoch); value != nil {
 		return binary.BigEndian.Uint32(value)
 	}
@@ -35,8 +35,8 @@ func parseCertifiedManifest(encoded []byte) (*proof.Manifest, error) {
 	return manifest, manifest.Validate()
 }
 
-// CheckManifestUpdate is proof.Manifest.CheckUpdate of the adopted manifest, under the rules in effect.
-func (l *Ledger) CheckManifestUpdate(next *proof.Manifest) error {
+// checkManifestUpdate is proof.Manifest.CheckUpdate of the adopted manifest, under the rules in effect.
+func (l *Ledger) checkManifestUpdate(next *proof.Manifest) error {
 	err := l.Manifest().CheckUpdate(next)
 	if l.rulesVersion < rulesVersion3 && errors.Is(err, proof.ErrRevocationUndone) {
 		return nil
@@ -49,7 +49,7 @@ func (l *Ledger) handleUpdateManifest(id receipt.OrderID, request *requestBody) 
 		l.rejectRequest(id, message.ReasonStaleVersion)
 		return
 	}
-	if l.CheckManifestUpdate(request.manifest) != nil {
+	if l.checkManifestUpdate(request.manifest) != nil {
 		l.rejectRequest(id, message.ReasonInvalidManifest)
 		return
 	}
@@ -64,7 +64,7 @@ func (l *Ledger) handleUpdateManifest(id receipt.OrderID, request *requestBody) 
 	// A new ledger has missed the earlier Fault messages. Without them it would take tainted
 	// receipts for clean ones.
 	for accused := range l.faulty.All() {
-		fault, _ := l.FindFault(accused)
+		fault, _ := l.findFault(accused)
 		l.forwardFault(&fault, l.knownLedgers.Subtract(previousLedgers))
 	}
 	l.retryHeldReturns(l.knownLedgers.Subtract(previousLedgers))
@@ -75,7 +75,7 @@ func (l *Ledger) handleUpdateManifest(id receipt.OrderID, request *requestBody) 
 // change that ends it, so a block has at most one.
 func (l *Ledger) handleChangeReplicaKeys(id receipt.OrderID, request *requestBody) {
 	previous := l.getSetting(settingKeyEpoch)
-	if request.Epoch != l.KeyEpoch()+1 || request.Epoch >= proof.MaxEpochs ||
+	if request.Epoch != l.keyEpoch()+1 || request.Epoch >= proof.MaxEpochs ||
 		(previous != nil && binary.BigEndian.Uint64(previous[4:]) == l.block.Height) {
 		l.rejectRequest(id, message.ReasonStaleVersion)
 		return

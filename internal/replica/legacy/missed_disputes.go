@@ -13,7 +13,7 @@ import (
 // receipts that may descend from its subject wait for that issuer. Their labels contain the subject's, which names the forger.
 const (
 	// missedDisputeDuration outlasts the disputes of a forgery that visits every fast destination in turn.
-	missedDisputeDuration = BacklogTimeout
+	missedDisputeDuration = backlogTimeout
 	// issuerCheckDelay exceeds the time after which a peer that acknowledges no Probe is unresponsive.
 	issuerCheckDelay = 15 * time.Second
 	// issuerRecheckInterval applies after that, because an issuer can stop later, and this ledger's own outage extends its timeout.

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 
 	"github.com/tevora-clearing/tessera/internal/replica/table"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const multimapIndexSize = 4
@@ -27,12 +26,6 @@ func makeMultimapKey(key [digestSize]byte, index uint32) []byte {
 
 func (m multimap) hasValues(key [digestSize]byte) bool {
 	return m.records.Len() > 0 && hasKey(m.records, makeMultimapKey(key, 0))
-}
-
-func (m multimap) prefetchKey(key *receipt.Digest) {
-	var recordKey [digestSize + multimapIndexSize]byte
-	copy(recordKey[:], key[:])
-	m.records.PrefetchAbsent(recordKey[:])
 }
 
 func (m multimap) appendValue(key [digestSize]byte, value []byte) {

@@ -1,8 +1,6 @@
 package legacy
 
 import (
-	"slices"
-
 	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/indexkey"
 	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
 	"github.com/tevora-clearing/tessera/label"
@@ -55,10 +53,6 @@ func (l *Ledger) emitReceipts(event *message.Event, statesAndLabels [][]byte) {
 	l.ownerKeys = indexkey.AppendEventOwnerKeys(l.ownerKeys, event)
 	l.addIndexKeys(indexkey.AppendEventKeys(l.indexKeys[:0], event))
 }
-
-// CopyOwnerKeys returns the index key of every owner whose feed may have an event of the last executed
-// block. They do not go to Output.AddIndexKey, whose keys all releases must agree on.
-func (l *Ledger) CopyOwnerKeys() []uint64 { return slices.Clone(l.ownerKeys) }
 
 // addIndexKeys keeps the memory of keys as l.indexKeys.
 func (l *Ledger) addIndexKeys(keys []uint64) {

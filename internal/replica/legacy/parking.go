@@ -19,7 +19,6 @@ func (l *Ledger) parkStep(step *registryStep, missing *consumedDigest) {
 	l.valueBuffer = step.appendTo(l.valueBuffer[:0])
 	l.parkedSteps.Put(key[:], l.valueBuffer)
 	l.stepWaiters.appendValue(missing.digest, key[:])
-	l.secondSpends.recordParkedStep(key, &missing.state)
 	if l.rulesVersion >= rulesWithProbes {
 		for _, digest := range step.produced {
 			l.markPending(digest)
@@ -37,8 +36,8 @@ func (l *Ledger) findAwaitedDigest(step *registryStep) *consumedDigest {
 
 // retryReadySteps applies the queued parked steps, and those that they enable. It overwrites l.step.
 func (l *Ledger) retryReadySteps() {
-	for offset := 0; offset < len(l.readySteps); offset += len(StepKey{}) {
-		key := StepKey(l.readySteps[offset:])
+	for offset := 0; offset < len(l.readySteps); offset += len(stepKey{}) {
+		key := stepKey(l.readySteps[offset:])
 		if !l.loadParkedStep(key) {
 			continue
 		}
@@ -61,7 +60,7 @@ func (l *Ledger) retryReadySteps() {
 	l.readySteps = l.readySteps[:0]
 }
 
-func (l *Ledger) loadParkedStep(key StepKey) bool {
+func (l *Ledger) loadParkedStep(key stepKey) bool {
 	value, found := l.parkedSteps.Get(key[:])
 	if found {
 		l.chargeWork(len(value))

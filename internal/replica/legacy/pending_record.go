@@ -28,10 +28,6 @@ func peekReceivedAt(encoded []byte) receipt.Timestamp {
 	return receipt.Timestamp(binary.BigEndian.Uint64(encoded))
 }
 
-func peekLastInputID(encoded []byte) *receipt.ID {
-	return (*receipt.ID)(encoded[len(encoded)-idSize:])
-}
-
 // hasGroup reports whether a ConfirmExport for group is one that the order awaits.
 func (p *pendingOrder) hasGroup(group inputGroup) bool {
 	return p.awaited.Contains(group.issuer) && slices.Contains(p.plan.groups, group)

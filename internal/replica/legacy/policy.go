@@ -11,12 +11,6 @@ import (
 // maxScannedWaitingOrders bounds the work that one policy change adds to a block.
 const maxScannedWaitingOrders = 4096
 
-// Policy returns this ledger's policy in effect.
-func (l *Ledger) Policy() message.Policy {
-	l.refreshCache()
-	return l.announced[l.id].policy
-}
-
 // hasChangedPolicy reports whether the manifest no longer gives this ledger's policy.
 func (l *Ledger) hasChangedPolicy() bool { return l.announced[l.id].policy.Version > 0 }
 

@@ -1,12 +1,5 @@
 package legacy
 
-import (
-	"math/bits"
-
-	"github.com/tevora-clearing/tessera/internal/common/codec"
-	"github.com/tevora-clearing/tessera/internal/replica/table"
-)
-
 const (
 	minPositionIndexSize = 16
 	// A positionIndex has at least this many entries per decision, which keeps probes short.
@@ -23,15 +16,7 @@ type positionIndexEntry struct {
 	number uint32
 }
 
-// resetEntries empties x, and sizes it for positionCount positions.
-func (x *positionIndex) resetEntries(positionCount int) {
-	*x = codec.Resize(*x, 1<<bits.Len(uint(positionCount*positionIndexFactor)))
-	clear(*x)
-}
-
 func (x positionIndex) getEntry(probe uint32) *positionIndexEntry { return &x[int(probe)&(len(x)-1)] }
-
-func (x positionIndex) prefetchHash(hash uint32) { table.PrefetchValue(x.getEntry(hash)) }
 
 // visitPositions calls visit for each position with hash, until it returns false.
 func (x positionIndex) visitPositions(hash uint32, visit func(position int) bool) {

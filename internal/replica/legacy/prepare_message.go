@@ -19,8 +19,7 @@ type preparedMessage struct {
 	isForDestination bool
 	// sources is set if isForDestination is.
 	sources label.Set
-	// An Export may have its plan at the destination, and its outputs at an issuer.
-	plan    *settlementPlan
+	// An Export may have its outputs at an issuer.
 	outputs preparedOutputs
 }
 
@@ -57,7 +56,7 @@ func (p *preparer) parseMessage(m *preparedMessage, author label.LedgerID, encod
 func (p *preparer) assignRoles(m *preparedMessage, encoded []byte) {
 	isExport := m.Kind == message.KindExport
 	m.encoded, m.issuers = encoded, collectIssuers(m.States)
-	m.plan, m.outputs = nil, nil
+	m.outputs = nil
 	m.isForDestination = (isExport || m.Kind == message.KindDecline) && m.Order.Header.Destination == p.id && m.Order.IsComplete() &&
 		(!isExport || (len(m.Labels) == len(m.States) && len(m.States) == countInputs(&m.Order.Order, m.Author)))
 	if m.isForDestination {

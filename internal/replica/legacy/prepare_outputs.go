@@ -1,8 +1,6 @@
 package legacy
 
 import (
-	"slices"
-
 	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
 	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/transition"
 	"github.com/tevora-clearing/tessera/label"
@@ -37,35 +35,19 @@ func canPrepareSettle(export *message.Message, author, issuer label.LedgerID) bo
 	return export.Kind == message.KindExport && destination != author && destination != issuer && !export.Order.HasItemType(receipt.Merge)
 }
 
-// outputPreparer holds the buffers of appendOutputs.
-type outputPreparer struct {
-	states []receipt.State
-	queue  transition.DigestQueue
-}
-
-// appendOutputs appends the outputs of export that carry the backing of issuer, or none if one of their items is invalid.
-func (p *outputPreparer) appendOutputs(outputs preparedOutputs, export *message.Message, steps []transition.Step, issuer label.LedgerID) preparedOutputs {
-	start, outputCount := len(outputs), 0
-	for index := range steps {
-		outputCount += steps[index].Item.OutputCount()
-	}
-	outputs = slices.Grow(outputs, outputCount*len(preparedOutput{})) // The queue holds pointers into it.
-	defer p.queue.Flush()
-	for stepIndex := range steps {
-		step := &steps[stepIndex]
+// prepareOutputs returns the outputs of export that carry the backing of issuer, or none if one of their items is invalid.
+func prepareOutputs(export *message.Message, steps []transition.Step, issuer label.LedgerID) (outputs preparedOutputs) {
+	for _, step := range steps {
 		if !step.States[0].Backing.Contains(issuer) {
 			continue
 		}
-		var err error
-		p.states, err = receipt.ApplyDecodedItem(p.states[:0], export.OrderID, &export.Order.Header, step.Position.Item, step.Item, step.States)
+		states, err := receipt.ApplyDecodedItem(nil, export.OrderID, &export.Order.Header, step.Position.Item, step.Item, step.States)
 		if err != nil {
-			return outputs[:start]
+			return nil
 		}
-		for index := range p.states {
-			state := &p.states[index]
+		for _, state := range states {
 			if state.Backing.Contains(issuer) {
-				outputs = outputs.appendOutput(&step.Produced[0], &receipt.Digest{}, &state.ID)
-				p.queue.AddState((*preparedOutput)(outputs[len(outputs)-len(preparedOutput{}):]).getDigest(), state)
+				outputs = outputs.appendOutput(&step.Produced[0], new(state.Digest()), &state.ID)
 			}
 		}
 	}

@@ -43,9 +43,6 @@ func (l *Ledger) maybePrepareSettle(step *registryStep, consumed []consumedDiges
 	if missing != nil {
 		return false
 	}
-	for index := range consumed {
-		l.secondSpends.recordExport(&consumed[index].state, l.registry.Len())
-	}
 	l.valueBuffer = append(append(l.valueBuffer[:0], value...), outputs...)
 	l.preparedSettles.Put(step.orderID[:], l.valueBuffer)
 	group := inputGroup{source: step.author, issuer: l.id, inputCount: uint16(len(consumed))}

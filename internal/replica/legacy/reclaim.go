@@ -38,7 +38,7 @@ func (l *Ledger) handleReclaim(id receipt.OrderID, preimages []preparedPreimage)
 	l.views = l.views[:0]
 	for index := range preimages {
 		preimage := &preimages[index]
-		if !preimage.IsStranded(seals) || !l.IsUnconsumed(preimage.digest, &preimage.orderID) || l.hasAnyRecord(preimage.replacement.ID) {
+		if !preimage.IsStranded(seals) || !l.isUnconsumed(preimage.digest, &preimage.orderID) || l.hasAnyRecord(preimage.replacement.ID) {
 			continue
 		}
 		l.discardPreparedSettle(&preimage.orderID)
@@ -57,9 +57,9 @@ func (l *Ledger) handleReclaim(id receipt.OrderID, preimages []preparedPreimage)
 	l.completeRequest(&event)
 }
 
-// IsUnconsumed is IsRegistered, and also finds a transit digest in the prepared Settle of orderID, unless that is nil.
-func (l *Ledger) IsUnconsumed(digest receipt.Digest, orderID *receipt.OrderID) bool {
-	isRegistered := l.IsRegistered(digest)
+// isUnconsumed is isRegistered, and also finds a transit digest in the prepared Settle of orderID, unless that is nil.
+func (l *Ledger) isUnconsumed(digest receipt.Digest, orderID *receipt.OrderID) bool {
+	isRegistered := l.isRegistered(digest)
 	if isRegistered || orderID == nil {
 		return isRegistered
 	}

@@ -38,15 +38,10 @@ type recordedBlock struct {
 	Unresponsive []label.LedgerID
 	RulesVersion uint8
 	Requests     [][]byte
-	Batches      []recordedBatch
+	Batches      []legacy.Batch
 	ResultDigest []byte
-}
-
-type recordedBatch struct {
-	Sender       label.LedgerID
-	SendTime     receipt.Timestamp
-	SenderHeight uint64
-	Encoded      [][]byte
+	// IsReverted marks a block with mutated messages, which was rolled back.
+	IsReverted bool
 }
 
 // TestRecordedBlocks executes the blocks of the scripts and random schedules of each released
@@ -84,28 +79,32 @@ func replayLedger(t *testing.T, recorded *recordedLedger) {
 	store := table.NewStore(table.Options{Version1Names: legacy.ListVersion1Tables()})
 	defer store.Close()
 	target := legacy.New(legacy.Config{
-		ID: recorded.ID, Genesis: genesis, Keyring: proof.NewKeyring(genesis, symbolic.Verifier{}),
-		TombstoneMemoryBytes: recorded.MemoryBytes, ParkedStepMemoryBytes: recorded.MemoryBytes,
+		ID: recorded.ID, Genesis: genesis, TombstoneMemoryBytes: recorded.MemoryBytes, ParkedStepMemoryBytes: recorded.MemoryBytes, RunParallel: runSerially,
 	}, store, symbolic.Verifier{})
-	for index, block := range recorded.Blocks {
-		var batches []legacy.PreparedBatch
-		for _, batch := range block.Batches {
-			batches = append(batches, legacy.PreparedBatch{Sender: batch.Sender, SendTime: batch.SendTime, SenderHeight: batch.SenderHeight, Encoded: batch.Encoded})
-		}
-		target.PrepareBatches(batches)
-		context := legacy.BlockContext{
-			Height: uint64(index + 1), Time: block.Time, Unresponsive: label.NewSet(block.Unresponsive...), RulesVersion: block.RulesVersion,
-		}
+	height := uint64(1)
+	for _, block := range recorded.Blocks {
 		output := new(blockOutput)
 		store.BeginVersion1()
-		target.ExecuteBlock(context, target.PrepareRequests(block.Requests, false), batches, output)
+		target.ExecuteBlock(legacy.Block{
+			Height: height, Time: block.Time, Unresponsive: label.NewSet(block.Unresponsive...), RulesVersion: block.RulesVersion,
+			Requests: block.Requests, Batches: block.Batches,
+		}, output)
 		writeDigest, err := store.WriteDigest()
-		err = errors.Join(err, store.Commit())
-		if err != nil || !slices.Equal(output.computeDigest(writeDigest), block.ResultDigest) {
-			t.Errorf("%s: ledger %d, height %d: result digest is %x with error %v, expected %x",
-				recorded.Name, recorded.ID, context.Height, output.computeDigest(writeDigest), err, block.ResultDigest)
+		if block.IsReverted {
+			store.Rollback()
+		} else {
+			err, height = errors.Join(err, store.Commit()), height+1
+		}
+		if actual := output.computeDigest(writeDigest); err != nil || !slices.Equal(actual, block.ResultDigest) {
+			t.Errorf("%s: ledger %d, height %d: result digest is %x with error %v, expected %x", recorded.Name, recorded.ID, height, actual, err, block.ResultDigest)
 			return
 		}
+	}
+}
+
+func runSerially(count int, work func(index int)) {
+	for index := range count {
+		work(index)
 	}
 }
 

@@ -38,18 +38,18 @@ type consumedDigest struct {
 	source label.LedgerID
 }
 
-// StepKey identifies a step: its statement's kind and its first transit digest.
-type StepKey [1 + digestSize]byte
+// stepKey identifies a step: its statement's kind and its first transit digest.
+type stepKey [1 + digestSize]byte
 
-func (s *registryStep) makeKey() StepKey {
+func (s *registryStep) makeKey() stepKey {
 	if s.kind == message.KindExport {
 		return makeStepKey(s.kind, &s.produced[0])
 	}
 	return makeStepKey(s.kind, &s.consumed[0].digest)
 }
 
-func makeStepKey(kind message.Kind, transit *receipt.Digest) StepKey {
-	key := StepKey{byte(kind)}
+func makeStepKey(kind message.Kind, transit *receipt.Digest) stepKey {
+	key := stepKey{byte(kind)}
 	copy(key[1:], transit[:])
 	return key
 }
@@ -162,7 +162,7 @@ func (l *Ledger) handleRelay(id receipt.OrderID, request *requestBody) {
 }
 
 // recordRelayedStep keeps the author's own copy of the step from parking. A retired author's copy never arrives.
-func (l *Ledger) recordRelayedStep(key StepKey, author label.LedgerID) {
+func (l *Ledger) recordRelayedStep(key stepKey, author label.LedgerID) {
 	if l.rulesVersion < rulesVersion2 {
 		l.relayedSteps.Put(key[:], nil)
 	} else if !l.retired.Contains(author) {
@@ -170,17 +170,16 @@ func (l *Ledger) recordRelayedStep(key StepKey, author label.LedgerID) {
 	}
 }
 
-func (l *Ledger) deleteRelayedStep(key StepKey) (wasRelayed bool) {
+func (l *Ledger) deleteRelayedStep(key stepKey) (wasRelayed bool) {
 	return l.relayedStepAuthors.Delete(key[:]) || l.relayedSteps.Delete(key[:])
 }
 
-// hashOwnOutputs sets s.ownDigests. It runs early, so that the settlement hides their cache misses.
+// hashOwnOutputs sets s.ownDigests.
 func (l *Ledger) hashOwnOutputs(s *settlement) {
 	s.ownDigests = s.ownDigests[:0]
 	for index := range s.records {
 		if output := &s.records[index]; output.state.Backing.Contains(l.id) {
 			digest := preimage.HashEncodedState(output.encodedState)
-			l.registry.PrefetchAbsentNow(digest[:])
 			s.ownDigests = append(s.ownDigests, digest)
 		}
 	}
@@ -207,9 +206,6 @@ func (l *Ledger) applyStep(step *registryStep) (missing *consumedDigest) {
 	}
 	l.registerDigests(step.produced)
 	l.storeStepPreimages(step)
-	if step.kind == message.KindExport {
-		l.secondSpends.recordExport(&step.consumed[0].state, l.registry.Len())
-	}
 	if step.kind == message.KindExport && step.holder == l.id {
 		l.countConfirmations(step.orderID, 1)
 	} else if step.producesTransit() {

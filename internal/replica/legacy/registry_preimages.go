@@ -1,25 +1,16 @@
 package legacy
 
 import (
-	"bytes"
-	"slices"
-
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
 	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/reclaim"
 	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/transition"
-	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // A retirement needs the preimage of each stranded digest, and every archive may have pruned it. So from rulesVersion3 on,
 // an issuer keeps a record for each unconsumed digest that another ledger holds or has produced: those two
 // ledgers, the reclaim.Preimage and, for the first digest of an Export or Return, that statement.
-const (
-	preimagePrefixSize = 2
-	// maxListedRegistrations bounds a page of ListRegistrations, and the keys that it sorts.
-	maxListedRegistrations = 8192
-)
 
 // preimageEncoder holds what the steps of one statement share.
 type preimageEncoder struct {
@@ -50,8 +41,7 @@ func (l *Ledger) encodeTransitRecord(statement *preparedMessage, source *transit
 	if e.hasSummary {
 		return e.encodeRecord(&preimage)
 	}
-	l.outputPreparer.queue.HashStates(&statement.Message) // Decoding may have left the input digests zero.
-	e.summary, _ = statement.Order.ComputeSummary()       // The order has an ID, so it is well formed.
+	e.summary, _ = statement.Order.ComputeSummary() // The order has an ID, so it is well formed.
 	e.hasSummary = true
 	record, kept := e.encodeRecord(&preimage), statement.Message
 	kept.Labels = nil
@@ -116,46 +106,4 @@ func (l *Ledger) maybeDeletePreimage(digest *receipt.Digest) {
 	if !hasKey(l.registry, digest[:]) {
 		l.preimages.Delete(digest[:])
 	}
-}
-
-// ListRegistrations answers reclaim.QueryRegistrations with about pageBytes.
-func (l *Ledger) ListRegistrations(query reclaim.RegistrationsQuery, pageBytes int) (page []reclaim.Registration) {
-	for digests := l.selectLowestDigests(query); len(digests) > 0 && pageBytes > 0; digests = digests[1:] {
-		value, _ := l.preimages.Get(digests[0][:])
-		if len(value) == 0 { // A spilled record is unreadable, so the replica stops.
-			break
-		}
-		value = bytes.Clone(value)
-		reader := codec.NewReaderAt(value, preimagePrefixSize)
-		preimage, restoreKey := reader.ReadBytes(), makeStepKey(message.KindRestore, new(receipt.ReturnedDigest(digests[0])))
-		page = append(page, reclaim.Registration{Preimage: preimage, Statement: value[reader.Offset():], HasRestore: hasKey(l.parkedSteps, restoreKey[:])})
-		pageBytes -= len(value)
-	}
-	return page
-}
-
-// selectLowestDigests returns the first maxListedRegistrations digests that query selects, in order.
-func (l *Ledger) selectLowestDigests(query reclaim.RegistrationsQuery) (digests []receipt.Digest) {
-	var upperBound []byte
-	isBelowBound := func(key []byte) bool { return upperBound == nil || bytes.Compare(key, upperBound) < 0 }
-	keepLowest := func() {
-		slices.SortFunc(digests, func(a, b receipt.Digest) int { return bytes.Compare(a[:], b[:]) })
-		if len(digests) > maxListedRegistrations {
-			digests, upperBound = digests[:maxListedRegistrations], bytes.Clone(digests[maxListedRegistrations][:])
-		}
-	}
-	visit := func(key, value []byte) bool {
-		isSelected := query.Retired.Contains(label.LedgerID(value[0])) || query.Retired.Contains(label.LedgerID(value[1]))
-		if isSelected && bytes.Compare(key, query.After) > 0 && isBelowBound(key) {
-			digests = append(digests, receipt.Digest(key))
-		}
-		if len(digests) == 2*maxListedRegistrations {
-			keepLowest()
-		}
-		return true
-	}
-	l.preimages.Scan(0, visit)
-	l.preimages.ScanSpilled(query.After, func(key, value []byte) bool { return isBelowBound(key) && visit(key, value) })
-	keepLowest()
-	return digests
 }

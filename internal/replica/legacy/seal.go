@@ -12,38 +12,21 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// RetiredLedgers returns the ledgers that this ledger has sealed.
-func (l *Ledger) RetiredLedgers() label.Set {
+// retiredLedgers returns the ledgers that this ledger has sealed.
+func (l *Ledger) retiredLedgers() label.Set {
 	l.refreshCache()
 	return l.retired
 }
 
-// GetRetirement returns the encoded proof.Retirement of one of RetiredLedgers or of this ledger, or nil.
-func (l *Ledger) GetRetirement(retired label.LedgerID) []byte {
+// getRetirement returns the encoded proof.Retirement of one of retiredLedgers or of this ledger, or nil.
+func (l *Ledger) getRetirement(retired label.LedgerID) []byte {
 	encoded, _ := l.retirements.Get([]byte{byte(retired)})
 	return bytes.Clone(encoded)
 }
 
-// GetRetirementProgress answers reclaim.QueryProgress. In a dry run, retired has a ledger that is not sealed.
-func (l *Ledger) GetRetirementProgress(retired label.Set) reclaim.Progress {
-	progress := reclaim.Progress{Seals: l.loadSeals(), Clocks: map[label.LedgerID]receipt.Timestamp{}, KeepsExports: l.RulesVersion() >= rulesVersion3}
-	progress.EarlierSeals = decodeSet(l.getSetting(settingEarlierSeals))
-	for ledger := range retired.All() {
-		progress.Clocks[ledger], _ = l.ChannelProgress(ledger)
-	}
-	l.parkedSteps.Scan(0, func(key, value []byte) bool {
-		if message.Kind(key[0]) == message.KindExport {
-			l.step.decode(value)
-			progress.HasParkedExport = retired.Contains(l.step.holder) && !l.faulty.Contains(l.step.author) && l.isPending(l.step.produced[0])
-		}
-		return !progress.HasParkedExport
-	})
-	return progress
-}
-
 func (l *Ledger) loadSeals() reclaim.Seals {
 	seals := reclaim.Seals{}
-	for retired := range l.RetiredLedgers().All() {
+	for retired := range l.retiredLedgers().All() {
 		senders := l.getSealSenders(retired)
 		if !l.hasDeferredStatements(retired) {
 			senders.Add(l.id)
@@ -65,11 +48,11 @@ func (l *Ledger) handleRetire(id receipt.OrderID, retirement *proof.Retirement) 
 
 // maybeApplyOwnRetirement precedes the other inputs of a block. The first block after an
 // outage can also have orders that would be void, because the others have already sealed this ledger.
-func (l *Ledger) maybeApplyOwnRetirement(requests []PreparedRequest) {
+func (l *Ledger) maybeApplyOwnRetirement(requests []preparedRequest) {
 	for index := 0; l.rulesVersion >= rulesVersion3 && index < len(requests); index++ {
 		request := &requests[index]
 		isOwn := request.Err == nil && request.body.Kind == message.RequestRetire && request.body.retirement.Declaration.Ledger == l.id
-		if isOwn && l.CheckRequest(request, l.block.Time) == nil {
+		if isOwn && l.checkRequest(request, l.block.Time) == nil {
 			l.handleRequest(request)
 			l.drainLocalWork()
 		}
@@ -160,7 +143,7 @@ func (l *Ledger) sendSealed(retiredLedgers, receivers label.Set) {
 		if l.hasDeferredStatements(retired) {
 			continue
 		}
-		sealed := message.Message{Kind: message.KindSealed, Accused: retired, Payload: l.GetRetirement(retired)}
+		sealed := message.Message{Kind: message.KindSealed, Accused: retired, Payload: l.getRetirement(retired)}
 		for receiver := range receivers.All() {
 			l.sendMessage(receiver, &sealed, true)
 		}

@@ -1,11 +1,9 @@
 package legacy
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/reclaim"
-	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -33,21 +31,4 @@ func (l *Ledger) describeOpenExport(orderID receipt.OrderID) (_ *reclaim.SealedE
 		}
 	}
 	return described, export.getPinnedHeight()
-}
-
-// ListSealedExports answers reclaim.QueryExports with about pageBytes. For a dry run it includes the exports that are still open.
-func (l *Ledger) ListSealedExports(query reclaim.ExportsQuery, pageBytes int) (page [][]byte) {
-	namesRetired := func(value []byte) bool { return query.Retired.Contains(label.LedgerID(value[0])) }
-	keys := slices.Concat(selectKeys(l.sealedExports, namesRetired), selectKeys(l.openExports, namesRetired))
-	keys = slices.DeleteFunc(keys, func(key []byte) bool { return bytes.Compare(key, query.After) <= 0 })
-	slices.SortFunc(keys, bytes.Compare)
-	for ; len(keys) > 0 && pageBytes > 0; keys = keys[1:] {
-		encoded, isSealed := l.sealedExports.Get(keys[0])
-		if !isSealed {
-			open, _ := l.describeOpenExport(receipt.OrderID(keys[0]))
-			encoded = open.AppendTo(nil)
-		}
-		page, pageBytes = append(page, bytes.Clone(encoded)), pageBytes-len(encoded)
-	}
-	return page
 }

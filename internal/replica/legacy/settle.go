@@ -66,9 +66,6 @@ func (l *Ledger) maybeSettleOrder(orderID *receipt.OrderID, plan *settlementPlan
 	s := &l.settlement
 	s.settlementPlan, s.orderID, s.firstHeight = plan, *orderID, waiting.firstHeight
 	s.decodeOutputs()
-	if len(s.inputs) > 1 || len(s.records) > 1 {
-		l.prefetchSettlement(s)
-	}
 	hasConflict := l.assignSlots(s)
 	if hasConflict {
 		return false, message.ReasonConflict
@@ -150,7 +147,7 @@ func (s *settlement) describeConfirmation(inputIndex int, issuer label.LedgerID)
 // settleOrder is the commit point of an order.
 func (l *Ledger) settleOrder(s *settlement, sources label.Set) {
 	l.hashOwnOutputs(s)
-	l.decideOrder(&s.orderID, DecisionSettled, message.ReasonNone, sources)
+	l.decideOrder(&s.orderID, decisionSettled, message.ReasonNone, sources)
 	var issuers, adopted label.Set
 	for index := range s.inputs {
 		input := &s.inputs[index]
@@ -190,7 +187,7 @@ func (l *Ledger) sendSettle(s *settlement) {
 	if s.isBasket { // Each issuer gets only its items.
 		var err error
 		settle, s.basket.Kind = &s.basket, message.KindSettle
-		s.basket.States, _, err = s.basket.Order.DecodeWithStates(s.encodedOrder, 0, s.basket.States, false)
+		s.basket.States, _, err = s.basket.Order.DecodeWithStates(s.encodedOrder, 0, s.basket.States, true)
 		checkStoredValue("planned order", err)
 	}
 	l.sendToIssuers(settle, s.encodedOrder, s.unpreparedIssuers, false)

@@ -7,11 +7,8 @@ import (
 )
 
 // settlementPlan is what follows from an order's Exports alone, without the ledger's state.
-// PrepareBatches computes that of an order with one source, and execution that of any other order.
 type settlementPlan struct {
 	planLists
-	// lastStateEnd is the offset in outputs of the last label.
-	lastStateEnd   int
 	mode           receipt.Mode
 	hasInvalidItem bool
 	// encodedOrder is the order with all its inputs' states, as a Settle encodes them.
@@ -99,7 +96,6 @@ func (p *settlementPlanner) planSettlement(plan *settlementPlan, memory *planLis
 		joined := joinLabels(exports, exported[:len(item.Inputs)], order.Header.Destination)
 		for outputIndex := range p.outputs {
 			memory.outputs = p.outputs[outputIndex].AppendTo(memory.outputs)
-			plan.lastStateEnd = len(memory.outputs) - outputStart
 			memory.outputs = joined.AppendTo(memory.outputs)
 		}
 		states, exported, outputCount = states[len(item.Inputs):], exported[len(item.Inputs):], outputCount+len(p.outputs)

@@ -6,8 +6,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/indexkey"
 	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/transition"
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/wire"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -22,20 +20,16 @@ type exportBuffers struct {
 	states       []receipt.State
 	labels       []label.Label
 	encodedOrder []byte
-	outputs      preparedOutputs
 	// ownStatement shares the slices above, so nothing is decoded into it.
 	ownStatement preparedMessage
 }
 
 // handleOrder exports all of this source's inputs of an order, or none.
-func (l *Ledger) handleOrder(prepared *PreparedRequest) {
-	checkStoredValue("order", l.order.Parse(prepared.Encoded))
+func (l *Ledger) handleOrder(prepared *preparedRequest) {
+	l.order = prepared.body.Request
 	ownerKeyCount := len(l.ownerKeys)
 	l.ownerKeys = indexkey.AppendRequestOwnerKeys(l.ownerKeys, &l.order)
 	orderID, order := prepared.ID, &l.order.Order
-	if order.InputCount() > 1 {
-		l.prefetchInputs(order)
-	}
 	destination := order.Header.Destination
 	if reason := l.loadOrderInputs(orderID, order); reason != message.ReasonNone {
 		l.rejectOrder(orderID, order, refusal{reason: reason})
@@ -75,16 +69,12 @@ func (l *Ledger) handleOrder(prepared *PreparedRequest) {
 	export.Labels = nil
 	l.maybeKeepLocalExport(export, l.export.records, issuers)
 	if issuers.Contains(l.id) {
-		l.registerOwnExport(export, prepared)
+		l.registerOwnExport(export)
 		issuers.Remove(l.id)
 	}
 	isAwaited := l.needsConfirmation(order.Header.Mode, l.id, destination) || !awaitedIssuers.IsEmpty() ||
 		destination == l.id && l.mayAwaitLocalSale(l.id, len(states) < order.InputCount())
-	if prepared.selector != nil {
-		l.sendPartsToIssuers(*export, *prepared.selector, issuers, isAwaited)
-	} else {
-		l.sendToIssuers(export, l.export.encodedOrder, issuers, isAwaited)
-	}
+	l.sendToIssuers(export, l.export.encodedOrder, issuers, isAwaited)
 }
 
 // selectSignatures removes the signatures that no step of an Export of states needs. Otherwise each
@@ -102,7 +92,7 @@ func (l *Ledger) selectSignatures(signatures []message.OwnerSignature, states []
 func (l *Ledger) recordExport(orderID *receipt.OrderID, destination label.LedgerID, items []receipt.Item, inputs []record) {
 	l.keepInputPins(inputs)
 	l.openExport(orderID, destination, items, inputs)
-	l.decideRequest(orderID, DecisionExported, message.ReasonNone)
+	l.decideRequest(orderID, decisionExported, message.ReasonNone)
 	l.scheduleTick(destination, orderID.Deadline())
 	l.versions = codec.Resize(l.versions, len(inputs))
 	for index := range inputs {
@@ -112,29 +102,14 @@ func (l *Ledger) recordExport(orderID *receipt.OrderID, destination label.Ledger
 }
 
 // registerOwnExport replaces a message to this ledger, which would be encoded, decoded and hashed again.
-func (l *Ledger) registerOwnExport(export *message.Message, request *PreparedRequest) {
-	header, state := &export.Order.Header, &export.States[0]
-	if export.Order.IsSingleTransfer() && (l.rulesVersion < rulesVersion3 || header.Destination == l.id) {
-		steps := []transition.Step{{Item: &export.Order.Items[0], States: export.States, Produced: request.firstStepDigests[1:]}}
-		l.registerSingleTransfer(l.id, request.ID, &messageSummary{
-			kind: message.KindExport, source: l.id, destination: header.Destination, mode: header.Mode, receiptID: state.ID, version: state.Version,
-		}, &request.firstStepDigests, l.prepareOwnOutputs(export, steps))
-		return
-	}
-	own := &l.export.ownStatement
-	own.Author, own.Message, own.HashedIssuers = l.id, *export, label.NewSet(l.id)
+func (l *Ledger) registerOwnExport(export *message.Message) {
+	own, header := &l.export.ownStatement, &export.Order.Header
+	own.Author, own.Message, own.outputs = l.id, *export, nil
 	own.ComputeSteps()
-	own.outputs = l.prepareOwnOutputs(export, own.Steps)
-	l.registerStatement(own)
-}
-
-func (l *Ledger) prepareOwnOutputs(export *message.Message, steps []transition.Step) preparedOutputs {
-	header := &export.Order.Header
-	if !canPrepareSettle(export, l.id, l.id) || !l.needsConfirmation(header.Mode, l.id, header.Destination) {
-		return nil
+	if canPrepareSettle(export, l.id, l.id) && l.needsConfirmation(header.Mode, l.id, header.Destination) {
+		own.outputs = prepareOutputs(export, own.Steps, l.id)
 	}
-	l.export.outputs = l.outputPreparer.appendOutputs(l.export.outputs[:0], export, steps, l.id)
-	return l.export.outputs
+	l.registerStatement(own)
 }
 
 // loadOrderInputs fills l.export.records with this source's inputs as they
@@ -194,7 +169,7 @@ func (l *Ledger) loadActiveInput(input *receipt.Input, destination *record) mess
 			return false
 		}
 		reason = message.ReasonInputMismatch
-		return wire.MatchesEncodedState(input, &candidate.state, candidate.encodedState)
+		return input.Matches(&candidate.state)
 	})
 	if isFound {
 		return message.ReasonNone
@@ -228,7 +203,7 @@ func (l *Ledger) rejectOrder(orderID receipt.OrderID, order *receipt.Order, caus
 			l.sendMessage(destination, &decline, true)
 		}
 	}
-	l.decideRequest(&orderID, DecisionRejected, cause.reason)
+	l.decideRequest(&orderID, decisionRejected, cause.reason)
 	// A ledger emits one outcome event per order. If it has sent a Decline to itself, its
 	// destination role emits the refusal, so the source role emits nothing.
 	if !hasOtherSources || destination != l.id {

@@ -24,9 +24,7 @@ func collectIssuers(states []receipt.State) label.Set {
 // with one item, encodedOrder may replace the statement's Order and States.
 func (l *Ledger) sendToIssuers(statement *message.Message, encodedOrder []byte, issuers label.Set, urgent bool) {
 	if len(statement.Order.Items) > 1 {
-		// The Merkle proofs of the parts cover the input digests, which decoding may have left zero.
-		l.outputPreparer.queue.HashStates(statement)
-		l.sendPartsToIssuers(*statement, receipt.ItemSelector{}, issuers, urgent)
+		l.sendPartsToIssuers(statement, issuers, urgent)
 		return
 	}
 	for issuer := range issuers.All() {
@@ -50,10 +48,10 @@ func groupStatesByItem(statement *message.Message) [][]receipt.State {
 	return itemStates
 }
 
-// sendPartsToIssuers is sendToIssuers for a basket. selector may have the hashes of its items.
-func (l *Ledger) sendPartsToIssuers(statement message.Message, selector receipt.ItemSelector, issuers label.Set, urgent bool) {
-	itemStates := groupStatesByItem(&statement)
-	selector.Order = &statement.Order.Order
+// sendPartsToIssuers is sendToIssuers for a basket.
+func (l *Ledger) sendPartsToIssuers(statement *message.Message, issuers label.Set, urgent bool) {
+	itemStates := groupStatesByItem(statement)
+	selector := receipt.ItemSelector{Order: &statement.Order.Order}
 	part := message.Message{Kind: statement.Kind, Signatures: statement.Signatures, Reason: statement.Reason}
 	indexes := make([]int, 0, len(itemStates))
 	part.States = make([]receipt.State, 0, len(statement.States))

@@ -83,12 +83,12 @@ type tables struct {
 
 	registry           *table.Table // unconsumed digest; the digest itself commits to its holder
 	preimages          *table.Table // such a digest, or a prepared one -> see preimagePrefixSize
-	totals             *table.Table // hash of a kind -> IssuerTotal
-	parkedSteps        *table.Table // StepKey -> registryStep
+	totals             *table.Table // hash of a kind -> issuerTotal
+	parkedSteps        *table.Table // stepKey -> registryStep
 	stepWaiters        multimap     // missing digest -> keys of the parked steps
 	pendingDigests     *table.Table // digest that a parked, undisputed step produces
-	relayedSteps       *table.Table // StepKey of a step applied by relay before rulesVersion2
-	relayedStepAuthors *table.Table // StepKey of a later one -> its author
+	relayedSteps       *table.Table // stepKey of a step applied by relay before rulesVersion2
+	relayedStepAuthors *table.Table // stepKey of a later one -> its author
 
 	warrants warrantTables
 
@@ -98,7 +98,7 @@ type tables struct {
 	faults            *table.Table // faulty ledger -> Fault
 	forwardedFaults   *table.Table // accused ledger, sender -> Fault
 	invalidStatements *table.Table // author -> height of its first invalid statement
-	challenges        *table.Table // exporter, auditor's key -> OpenChallenge
+	challenges        *table.Table // exporter, auditor's key -> openChallenge
 	answeredGaps      *table.Table // hash of a gap -> latest deadline of its Answer requests
 
 	retirements *table.Table // retired ledger -> proof.Retirement
@@ -145,10 +145,10 @@ func declareTables(config *Config, store *table.Store) tables {
 		preimages:      store.NewBlobTable("preimages", digestSize).SpillAbove(decisionBytes),
 		warrants:       declareWarrantTables(store, hotBytes),
 		totals:         store.NewBlobTable("totals", digestSize),
-		parkedSteps:    store.NewBlobTable("parked_steps", len(StepKey{})).SpillAbove(parkedBytes),
-		stepWaiters:    declareMultimap(store, "step_waiters", len(StepKey{}), parkedBytes),
+		parkedSteps:    store.NewBlobTable("parked_steps", len(stepKey{})).SpillAbove(parkedBytes),
+		stepWaiters:    declareMultimap(store, "step_waiters", len(stepKey{}), parkedBytes),
 		pendingDigests: store.NewTable("pending_digests", digestSize, 0).SpillAbove(parkedBytes),
-		relayedSteps:   store.NewTable("relayed_steps", len(StepKey{}), 0).SpillAbove(parkedBytes),
+		relayedSteps:   store.NewTable("relayed_steps", len(stepKey{}), 0).SpillAbove(parkedBytes),
 
 		unconfirmedLabels: store.NewBlobTable("unconfirmed_labels", digestSize).SpillAbove(parkedBytes),
 		missedDisputes:    store.NewBlobTable("missed_disputes", 1),
@@ -160,7 +160,7 @@ func declareTables(config *Config, store *table.Store) tables {
 		retirements:        store.NewBlobTable("retirements", 1),
 		sealSenders:        store.NewBlobTable("seal_senders", 1),
 		sealedExports:      store.NewBlobTable("sealed_exports", orderIDSize),
-		relayedStepAuthors: store.NewTable("relayed_step_authors", len(StepKey{}), 1).SpillAbove(parkedBytes),
+		relayedStepAuthors: store.NewTable("relayed_step_authors", len(stepKey{}), 1).SpillAbove(parkedBytes),
 
 		ancestors:    store.NewBlobTable("ancestors", originSize).SpillAbove(parkedBytes),
 		exportedPins: store.NewBlobTable("exported_pins", originSize).SpillAbove(parkedBytes),

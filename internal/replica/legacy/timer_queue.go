@@ -66,7 +66,6 @@ func (q *timerQueue) addTimer(passed receipt.Timestamp, kind timerKind, argument
 	}
 	batch := &q.added[index]
 	batch.timers = append(append(batch.timers, byte(kind), byte(len(argument))), argument...)
-	table.PrefetchSpare(batch.timers)
 }
 
 // flushTimers stores the timers that the block at height has set.

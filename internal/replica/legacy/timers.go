@@ -12,8 +12,6 @@ import (
 const (
 	deadlineResolution  = 250 * time.Millisecond
 	retentionResolution = time.Second
-	// IdlePruningInterval is how often pruning causes blocks on an otherwise idle ledger.
-	IdlePruningInterval = 30 * time.Second
 	// A block prunes up to basePruningLimit records plus prunedPerInput for
 	// each of its inputs, or idlePruningLimit records if it has none.
 	basePruningLimit = 256
@@ -26,7 +24,7 @@ type timerKind byte
 // The timer kinds, with their arguments.
 const (
 	timerWaitingOrder      timerKind = iota // order ID
-	timerDispute                            // postponement count, StepKey
+	timerDispute                            // postponement count, stepKey
 	timerTick                               // destination
 	timerRequestDecision                    // request ID
 	timerOrderDecision                      // order ID, the sources that exported
@@ -39,23 +37,12 @@ const (
 	timerOrderGroup                         // end of a group of orderDecisions
 	timerAnsweredGap                        // key in answeredGaps
 	timerHeldReturn                         // heldReturn
-	timerReadyStep                          // StepKey
+	timerReadyStep                          // stepKey
 	timerDeferredStatement                  // author, then the kind and argument of another timer
 	timerDeferredReturn                     // key in heldExports
 	timerUnconfirmedLabel                   // key in unconfirmedLabels
 	timerIssuerCheck                        // order ID
 )
-
-// NextTimer returns the earliest block time at which a block without inputs has
-// work to do, or receipt.Never.
-func (l *Ledger) NextTimer() receipt.Timestamp {
-	l.refreshCache()
-	next := l.deadlines.getNextDueTime()
-	if due := l.retention.getNextDueTime(); due != receipt.Never {
-		next = min(next, roundUpTime(due, receipt.Timestamp(IdlePruningInterval.Microseconds())))
-	}
-	return next
-}
 
 func (l *Ledger) fireTimers(inputCount int) {
 	pruningLimit := idlePruningLimit
@@ -75,7 +62,6 @@ func (l *Ledger) fireQueueTimers(queue *timerQueue, limit int) {
 	// After an overflow error the queue may not shrink, and the block cannot commit.
 	for limit > 0 && l.stepCheckCount < maxBlockStepChecks && !l.isOverBudget() && l.store.Err() == nil && queue.getNextDueTime() <= l.block.Time {
 		batch := queue.popBatch()
-		l.prefetchTimers(batch)
 		for kind, argument := range batch.iterateTimers {
 			l.handleTimer(kind, argument, batch.due)
 			limit--

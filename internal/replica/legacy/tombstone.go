@@ -65,13 +65,6 @@ func (l *Ledger) getTombstone(key receipt.ID) tombstone {
 	return t
 }
 
-// WasExportedConfirmed reports whether the tombstone of input shows that it was confirmed when it left.
-// It is false for an ID with several slots, because the primary one can belong to a forgery.
-func (l *Ledger) WasExportedConfirmed(input message.ReceiptVersion) bool {
-	stored := l.getTombstone(input.ID)
-	return stored.wasConfirmed && stored.version == input.Version && l.getSecondaryIssuers(input.ID).IsEmpty()
-}
-
 // replaceWithTombstone replaces any record of key by a tombstone.
 func (l *Ledger) replaceWithTombstone(key receipt.ID, replacement tombstone) {
 	l.storeTombstone(key[:], l.appendTombstone(make([]byte, 0, tombstoneSize), key, replacement))

@@ -122,8 +122,8 @@ func (l *Ledger) handleAcceptWarrantGaps(id receipt.OrderID, gapCount uint64) {
 	l.completeRequest(&message.Event{Kind: message.EventRelayed, ID: id})
 }
 
-// WarrantMigration is the progress of the migration to normalized warrant numbers.
-type WarrantMigration struct {
+// warrantMigration is the progress of the migration to normalized warrant numbers.
+type warrantMigration struct {
 	// HasStarted is set once the rules in effect normalize numbers.
 	HasStarted      bool
 	UnmigratedCount int
@@ -132,41 +132,15 @@ type WarrantMigration struct {
 
 // BlocksIssuance reports whether the ledger refuses to issue, because any new number
 // could be another spelling of an unmigrated one.
-func (m WarrantMigration) BlocksIssuance() bool {
+func (m warrantMigration) BlocksIssuance() bool {
 	return m.HasStarted && m.UnmigratedCount > 0 && !m.AreGapsAccepted
 }
 
-// GetWarrantMigration returns the current progress.
-func (l *Ledger) GetWarrantMigration() WarrantMigration {
-	return WarrantMigration{
-		HasStarted:      l.RulesVersion() >= rulesVersion2,
+// getWarrantMigration returns the current progress.
+func (l *Ledger) getWarrantMigration() warrantMigration {
+	return warrantMigration{
+		HasStarted:      l.rulesVersion >= rulesVersion2,
 		UnmigratedCount: l.warrants.raw.Len(),
 		AreGapsAccepted: l.warrants.migration.Len() > 0,
 	}
-}
-
-// ListUnmigratedWarrants returns the archive index keys of the unmigrated numbers in
-// the table slots from start up to end, and whether no slot follows.
-func (l *Ledger) ListUnmigratedWarrants(start, end uint64) (indexKeys []uint64, isLastRange bool) {
-	isLastRange = l.warrants.raw.ScanRange(start, end, func(key, _ []byte) {
-		var hash receipt.Digest
-		copy(hash[:], key)
-		indexKeys = append(indexKeys, indexkey.ForWarrantHash(hash))
-	})
-	return indexKeys, isLastRange
-}
-
-// ListWarrantIndexKeys returns the archive index keys of the blocks that may have
-// issued a spelling of number.
-func (l *Ledger) ListWarrantIndexKeys(number string) []uint64 {
-	hashes := hashWarrantNumber(number)
-	indexKeys := []uint64{indexkey.ForWarrantHash(hashes.raw)}
-	for _, hash := range slices.Compact(slices.Insert(hashes.homoglyphs, 0, hashes.normalized)) {
-		indexKeys = append(indexKeys, indexkey.ForWarrantHash(hash))
-		spellings, _ := l.warrants.spellings.Get(hash[:warrantKeySize])
-		for encoded := range slices.Chunk(spellings, indexKeySize) {
-			indexKeys = append(indexKeys, binary.BigEndian.Uint64(encoded))
-		}
-	}
-	return slices.Compact(indexKeys)
 }

@@ -63,19 +63,6 @@ func (c *Contradiction) ComputeExportTime() receipt.Timestamp {
 	return max(c.Export.Time, export.OrderID.Deadline().Add(-message.MaxLifetime))
 }
 
-// VerifyProofs checks that both ledgers have certified their messages.
-func (c *Contradiction) VerifyProofs(keyring *proof.Keyring) error {
-	if err := c.Export.Verify(keyring); err != nil {
-		return err
-	}
-	return c.Witness.Verify(keyring)
-}
-
-// AppendTo appends the canonical encoding of c.
-func (c *Contradiction) AppendTo(buffer []byte) []byte {
-	return codec.AppendBytes(c.Export.AppendTo(append(buffer, c.Receipt[:]...)), c.Witness.AppendTo(nil))
-}
-
 // Decode reads c from reader. The messages alias the input.
 func (c *Contradiction) Decode(reader *codec.Reader) {
 	reader.ReadInto(c.Receipt[:])

@@ -31,12 +31,6 @@ func ForReceipt(id receipt.ID) uint64 {
 	return binary.BigEndian.Uint64(id[:]) ^ binary.BigEndian.Uint64(id[8:])
 }
 
-// ForWarrant returns the archive index key of the block that issued a
-// warrant number. From rules version 2 on, blocks have the key of the normalized number.
-func ForWarrant(number string) uint64 {
-	return ForWarrantHash(message.HashWarrantNumber(number))
-}
-
 // ForWarrantHash is ForWarrant for a result of HashWarrantNumber.
 func ForWarrantHash(hash receipt.Digest) uint64 { return binary.BigEndian.Uint64(hash[:]) }
 

@@ -123,16 +123,6 @@ func (k EventKind) String() string {
 	return fmt.Sprintf("EventKind(%d)", uint8(k))
 }
 
-// IsOutcome reports whether an event of kind k answers a request.
-func (k EventKind) IsOutcome() bool {
-	return (k != 0 && k < EventExported) || k == EventPolicyChanged || k == EventReclaimed
-}
-
-// CreatesStates reports whether the Receipts of an event of kind k are new ACTIVE states.
-func (k EventKind) CreatesStates() bool {
-	return k == EventIssued || k == EventSettled || k == EventRestored || k == EventReclaimed
-}
-
 // ReceiptVersion identifies one state of a receipt.
 type ReceiptVersion struct {
 	ID      receipt.ID
@@ -172,9 +162,6 @@ type Event struct {
 	Payload       []byte
 	Policy        Policy
 }
-
-// AppendTo appends the canonical encoding of e.
-func (e *Event) AppendTo(buffer []byte) []byte { return e.AppendWithEncodedReceipts(buffer, nil) }
 
 // AppendWithEncodedReceipts is AppendTo for a caller that has the encoded State and
 // Label of each of Receipts already. Otherwise statesAndLabels is nil.
@@ -241,14 +228,6 @@ func (e *Event) appendLists(buffer []byte, fields eventFields, statesAndLabels [
 		}
 	}
 	return buffer
-}
-
-// DecodeAt reads the output of AppendTo from encoded[offset:] into e, reusing its
-// memory, and returns the offset at which it ends. It checks only the encoding.
-func (e *Event) DecodeAt(encoded []byte, offset int) (end int, err error) {
-	reader := codec.NewReaderAt(encoded, offset)
-	e.decode(&reader)
-	return reader.Offset(), reader.Err()
 }
 
 func (e *Event) decode(reader *codec.Reader) {

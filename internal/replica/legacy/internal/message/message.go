@@ -1,3 +1,4 @@
+// Package message holds the frozen messages, requests and events of rules versions 0 to 3.
 package message
 
 import (
@@ -149,8 +150,8 @@ func (m *Message) AppendWithEncodedOrder(buffer, encodedOrder []byte) []byte {
 }
 
 // Unmarshal decodes exactly one Message into m, reusing its slices, and returns the
-// part of encoded that holds Order and States. See PartialOrder.DecodeWithStates for hashesStates.
-func (m *Message) Unmarshal(encoded []byte, hashesStates bool) (encodedOrder []byte, err error) {
+// part of encoded that holds Order and States.
+func (m *Message) Unmarshal(encoded []byte) (encodedOrder []byte, err error) {
 	reader := new(codec.NewReader(encoded))
 	// A literal with these fields would be built on the stack and then copied.
 	items, states, labels, signatures := m.Order.Items[:0], m.States[:0], m.Labels[:0], m.Signatures[:0]
@@ -160,7 +161,7 @@ func (m *Message) Unmarshal(encoded []byte, hashesStates bool) (encodedOrder []b
 	m.Kind, m.Order.Items, m.States, m.Labels, m.Signatures = Kind(reader.ReadUint8()), items, states, labels, signatures
 	if start := reader.Offset(); m.Kind.IsStatement() {
 		var end int
-		m.States, end, err = m.Order.DecodeWithStates(encoded, start, m.States, hashesStates)
+		m.States, end, err = m.Order.DecodeWithStates(encoded, start, m.States, true)
 		reader.Advance(end, err)
 		encodedOrder = reader.SliceFrom(start)
 	}
@@ -211,9 +212,10 @@ func (m *Message) Unmarshal(encoded []byte, hashesStates bool) (encodedOrder []b
 	return encodedOrder, reader.Finish()
 }
 
-// ParseMessage decodes exactly one Message.
-func ParseMessage(encoded []byte) (Message, error) {
-	var parsed Message
-	_, err := parsed.Unmarshal(encoded, true)
-	return parsed, err
+// PeekKind returns the kind of an encoded message, or 0 if encoded is empty.
+func PeekKind(encoded []byte) Kind {
+	if len(encoded) == 0 {
+		return 0
+	}
+	return Kind(encoded[0])
 }

@@ -1,8 +1,6 @@
 package message
 
 import (
-	"fmt"
-
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 )
 
@@ -43,49 +41,6 @@ const LastReason = reasonCount - 1
 
 // version1ReasonCount ends the reasons that a ledger with execution rules version 1 can decode.
 const version1ReasonCount = ReasonLabelsTooLarge + 1
-
-var reasonTexts = [reasonCount]struct{ name, description string }{
-	ReasonNone:                    {"", ""},
-	ReasonInputNotActive:          {"input_not_active", "an input is not ACTIVE at its source: it is unknown, spent or part of another open order"},
-	ReasonInputMismatch:           {"input_mismatch", "an input's state digest or owner differs from the receipt's current state"},
-	ReasonUntrusted:               {"untrusted", "a label or the destination is outside the order's trusted ledgers"},
-	ReasonTainted:                 {"tainted", "an input is tainted and the order does not set allow_tainted"},
-	ReasonDisputed:                {"disputed", "an input is disputed and the order does not set allow_tainted"},
-	ReasonDestinationFaulty:       {"destination_faulty", "the destination ledger is faulty"},
-	ReasonDestinationUnresponsive: {"destination_unresponsive", "the destination ledger has stopped acknowledging its channel"},
-	ReasonSourceFaulty:            {"source_faulty", "a source ledger is faulty"},
-	ReasonExpired:                 {"expired", "the deadline passed before the order could settle"},
-	ReasonInvalidItem:             {"invalid_item", "an item does not apply to its inputs: kinds differ, backing is not conserved or a quantity overflows"},
-	ReasonVersionLimit:            {"version_limit", "an input's version is 2^63 or more"},
-	ReasonConflict:                {"id_conflict", "a receipt ID conflicts with a record at the destination; a split with one output gives the receipt a new ID"},
-	ReasonUnknownLedger:           {"unknown_ledger", "a ledger is not in the deciding ledger's manifest"},
-	ReasonWarrantIssued:           {"warrant_issued", "the warrant number has already been issued"},
-	ReasonNotConfirmed:            {"not_confirmed", "an issuer has not confirmed the receipt yet"},
-	ReasonNotOnlyIssuer:           {"not_only_issuer", "a receipt can be redeemed only at its only issuer"},
-	ReasonStaleVersion:            {"stale_version", "the manifest version, key epoch or policy version does not follow the current one"},
-	ReasonInvalidManifest:         {"invalid_manifest", "the manifest is not a valid successor of the current one"},
-	ReasonClockSkew:               {"clock_skew", "the deadline is over 2 hours after the destination's time, so its clock or the source's is wrong"},
-	ReasonLabelsTooLarge:          {"labels_too_large", "the labels of one source's inputs have over 65,536 entries in all, or make its Export exceed 1.75 MiB; endorse them or use several orders"},
-	ReasonWarrantsNotMigrated:     {"warrants_not_migrated", "the ledger cannot rule out a duplicate until its earlier warrant numbers are migrated; run tessera ledger migrate-warrants"},
-	ReasonIssuerUnresponsive:      {"issuer_unresponsive", "the order needs the confirmation of an issuer that has stopped acknowledging its channel"},
-	ReasonChallengeOpen:           {"challenge_open", "the auditor has another open challenge against that ledger"},
-}
-
-// String returns the stable identifier of r, such as "input_not_active".
-func (r Reason) String() string {
-	if r < reasonCount {
-		return reasonTexts[r].name
-	}
-	return fmt.Sprintf("Reason(%d)", uint8(r))
-}
-
-// Describe returns the identifier of r followed by an explanation for users.
-func (r Reason) Describe() string {
-	if r == ReasonNone || r >= reasonCount {
-		return r.String()
-	}
-	return reasonTexts[r].name + ": " + reasonTexts[r].description
-}
 
 // NamesIssuer reports whether an event or Decline with reason r also holds an issuer.
 func (r Reason) NamesIssuer() bool { return r == ReasonIssuerUnresponsive }

@@ -319,18 +319,3 @@ func (r *Request) Parse(encoded []byte) error {
 	}
 	return nil
 }
-
-// ParseRequest decodes exactly one Request. It does not call Validate.
-func ParseRequest(encoded []byte) (Request, error) {
-	var request Request
-	err := request.Parse(encoded)
-	return request, err
-}
-
-// GetReference returns the reference of a request of any kind.
-func (r *Request) GetReference() string {
-	if r.Kind == RequestOrder {
-		return r.Order.Header.Reference
-	}
-	return r.Reference
-}

@@ -2,7 +2,6 @@ package message
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
@@ -24,16 +23,6 @@ const (
 	// StatusReclaimed means that the issuers replaced it after a retirement. Only a search gives it, and no ledger.
 	StatusReclaimed
 )
-
-var statusNames = [...]string{"UNKNOWN", "ACTIVE", "OUTGOING", "MOVED", "CONSUMED", "REDEEMED", "RECLAIMED"}
-
-// String returns the name that users see, such as "ACTIVE".
-func (s Status) String() string {
-	if int(s) < len(statusNames) {
-		return statusNames[s]
-	}
-	return fmt.Sprintf("Status(%d)", uint8(s))
-}
 
 // IsLive reports whether the ledger holds the receipt's state and label.
 func (s Status) IsLive() bool { return s == StatusActive || s == StatusOutgoing }
@@ -63,9 +52,6 @@ type ReceiptView struct {
 	Variant receipt.Variant
 }
 
-// ComputeKey returns the ID or slot key that selects the record of v in a read or an endorsement.
-func (v *ReceiptView) ComputeKey() receipt.ID { return v.State.ID.ComputeSlotKey(v.Slot) }
-
 const (
 	viewStatusMask    = 0x0f
 	viewFlagConfirmed = 0x10
@@ -75,9 +61,6 @@ const (
 )
 
 func (s Status) hasDestination() bool { return s >= StatusOutgoing && s <= StatusConsumed }
-
-// AppendTo appends the canonical encoding of v.
-func (v *ReceiptView) AppendTo(buffer []byte) []byte { return v.appendFields(buffer, nil) }
 
 // appendFields copies stateAndLabel instead of encoding those fields, unless it is nil.
 func (v *ReceiptView) appendFields(buffer, stateAndLabel []byte) []byte {
@@ -117,14 +100,6 @@ func (v *ReceiptView) appendLiveFields(buffer, stateAndLabel []byte) []byte {
 	return buffer
 }
 
-// DecodeAt reads the output of AppendTo from encoded[offset:] into v, reusing its
-// memory, and returns the offset at which it ends. It checks only the encoding.
-func (v *ReceiptView) DecodeAt(encoded []byte, offset int) (end int, err error) {
-	reader := codec.NewReaderAt(encoded, offset)
-	v.decode(&reader)
-	return reader.Offset(), reader.Err()
-}
-
 func (v *ReceiptView) decode(reader *codec.Reader) {
 	flags := reader.ReadUint8()
 	v.Slot, v.Variant = receipt.NoSlot, 0
@@ -161,12 +136,4 @@ func (v *ReceiptView) decode(reader *codec.Reader) {
 	if v.Status == StatusOutgoing {
 		reader.ReadInto(v.OrderID[:])
 	}
-}
-
-// ParseReceiptView decodes exactly one ReceiptView.
-func ParseReceiptView(encoded []byte) (ReceiptView, error) {
-	var view ReceiptView
-	reader := codec.NewReader(encoded)
-	view.decode(&reader)
-	return view, reader.Finish()
 }

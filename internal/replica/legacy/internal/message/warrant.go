@@ -1,7 +1,6 @@
 package message
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -44,16 +43,6 @@ type Warrant struct {
 // Details returns the number and attributes of w.
 func (w *Warrant) Details() WarrantDetails {
 	return WarrantDetails{Number: w.Number, Attributes: w.Attributes}
-}
-
-// Digest covers every field of w, with the number and the kind normalized.
-func (w *Warrant) Digest() receipt.Digest {
-	buffer := codec.AppendString(append(make([]byte, 0, 256), "tessera/warrant-contents"...), NormalizeWarrantNumber(w.Number))
-	buffer = append(binary.AppendUvarint(codec.AppendString(buffer, receipt.NormalizeKind(w.Kind)), w.Quantity), w.Owner[:]...)
-	for _, attribute := range w.Attributes {
-		buffer = codec.AppendString(codec.AppendString(buffer, attribute.Name), attribute.Value)
-	}
-	return sha256.Sum256(buffer)
 }
 
 // Validate checks w against the limits of an Issue request.

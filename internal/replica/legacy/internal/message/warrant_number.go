@@ -2,7 +2,6 @@ package message
 
 import (
 	"cmp"
-	"fmt"
 	"strings"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
@@ -25,30 +24,6 @@ func NormalizeWarrantNumber(number string) string {
 		return cmp.Or(strings.TrimLeft(number, "0"), "0")
 	}
 	return number
-}
-
-// ComputeWarrantSkeleton is NormalizeWarrantNumber, and also replaces Cyrillic and Greek letters
-// with the Latin ones that they look like. From rules version 3 on, numbers with one skeleton are one warrant.
-func ComputeWarrantSkeleton(number string) string {
-	return identifier.ComputeSkeleton(NormalizeWarrantNumber(number))
-}
-
-// CheckNewWarrantNumber rejects a blank number. Warrant.Validate cannot do so,
-// because logged blocks may have one.
-func CheckNewWarrantNumber(number string) error {
-	if NormalizeWarrantNumber(number) == "" {
-		return fmt.Errorf("warrant number %+.64q has no visible character", number)
-	}
-	return nil
-}
-
-// EncodeWarrantNumbers returns the payload of a MigrateWarrants request.
-func EncodeWarrantNumbers(numbers []string) []byte {
-	payload := codec.AppendCount(nil, len(numbers))
-	for _, number := range numbers {
-		payload = codec.AppendString(payload, number)
-	}
-	return payload
 }
 
 // ParseWarrantNumbers decodes a result of EncodeWarrantNumbers.

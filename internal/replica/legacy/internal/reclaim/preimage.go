@@ -1,5 +1,4 @@
-// Package reclaim defines what the retirement command and the ledgers exchange: the
-// payloads of the authority's requests, and the queries that find their contents.
+// Package reclaim holds the frozen payloads and records of retirements.
 package reclaim
 
 import (
@@ -90,15 +89,6 @@ func GetShare(state *receipt.State, issuer label.LedgerID) uint64 {
 	return 0
 }
 
-// EncodePreimages returns the payload of a Reclaim request.
-func EncodePreimages(preimages []*Preimage) []byte {
-	buffer := codec.AppendCount(nil, len(preimages))
-	for _, preimage := range preimages {
-		buffer = preimage.AppendTo(buffer)
-	}
-	return buffer
-}
-
 // AppendTo appends the encoding of p.
 func (p *Preimage) AppendTo(buffer []byte) []byte {
 	buffer = p.State.AppendTo(append(buffer, byte(p.Form)))
@@ -116,11 +106,6 @@ func (p *Preimage) decode(reader *codec.Reader) {
 		reader.Advance(p.Order.DecodeAt(reader.Position()))
 		p.Position = readPosition(reader)
 	}
-}
-
-// ParsePreimage decodes a result of Preimage.AppendTo.
-func ParsePreimage(encoded []byte) (Preimage, error) {
-	return codec.ParseWith(encoded, (*Preimage).decode)
 }
 
 func appendPosition(buffer []byte, position receipt.Position) []byte {

@@ -53,25 +53,3 @@ func (e *SealedExport) AppendTo(buffer []byte) []byte {
 	}
 	return buffer
 }
-
-// ParseSealedExport decodes a result of SealedExport.AppendTo.
-func ParseSealedExport(encoded []byte) (export SealedExport, err error) {
-	reader := codec.NewReader(encoded)
-	export.Destination = label.LedgerID(reader.ReadUint8())
-	reader.ReadInto(export.OrderID[:])
-	if reader.ReadBool() {
-		export.Order = ReadOrderOutline(&reader)
-	}
-	export.Inputs = make([]ExportedInput, reader.ReadCount("input", receipt.MaxInputs))
-	for index := range export.Inputs {
-		reader.Advance(export.Inputs[index].State.DecodeAt(reader.Position()))
-		export.Inputs[index].Position = readPosition(&reader)
-	}
-	return export, reader.Finish()
-}
-
-// ExportsQuery selects the exports to Retired whose order IDs are above After.
-type ExportsQuery struct {
-	Retired label.Set `json:"retired"`
-	After   []byte    `json:"after"`
-}

@@ -22,11 +22,7 @@ type Statement struct {
 	Author label.LedgerID
 	// Steps is empty unless Kind.IsStatement.
 	Steps []Step
-	// HashedIssuers, unless empty, limits the digests of Steps to the states with backing of one of these
-	// ledgers. The other digests are zero. It must be empty unless the message is an Export or Settle.
-	HashedIssuers label.Set
 
-	queue        DigestQueue
 	digests      []receipt.Digest
 	outputs      []receipt.State
 	encodedOrder []byte
@@ -42,11 +38,7 @@ func ParseStatement(network receipt.NetworkID, author label.LedgerID, encoded []
 // and computes its OrderID and Steps. It fails if the message as a whole is
 // invalid in itself. It verifies no signature.
 func (s *Statement) Parse(network receipt.NetworkID, author label.LedgerID, encoded []byte) error {
-	return s.finishParse(network, author, s.Decode(encoded))
-}
-
-// finishParse takes the error of decoding.
-func (s *Statement) finishParse(network receipt.NetworkID, author label.LedgerID, err error) error {
+	err := s.Decode(encoded)
 	s.Author, s.Steps = author, s.Steps[:0]
 	if err == nil && (s.Kind.IsStatement() || s.Kind == message.KindDecline) {
 		s.OrderID, err = s.Order.ComputeID(network)
@@ -63,46 +55,8 @@ func (s *Statement) finishParse(network receipt.NetworkID, author label.LedgerID
 
 // Decode sets Message and EncodedOrder, without validating them or computing Steps.
 func (s *Statement) Decode(encoded []byte) (err error) {
-	s.encodedOrder, err = s.Unmarshal(encoded, true)
+	s.encodedOrder, err = s.Unmarshal(encoded)
 	return err
-}
-
-// ParseTransfer is Parse, except for an Export or Settle of a single transfer whose step is
-// valid. It then reports true and leaves the hashing to TransferHasher.AddStatement, so
-// OrderID, all digests and the output's Origin are undefined.
-func (s *Statement) ParseTransfer(network receipt.NetworkID, author label.LedgerID, encoded []byte) (bool, error) {
-	encodedOrder, err := s.Unmarshal(encoded, false)
-	s.encodedOrder, s.Author = encodedOrder, author
-	isTransfer := err == nil && (s.Kind == message.KindExport || s.Kind == message.KindSettle) && s.Order.IsComplete() && s.Order.IsSingleTransfer() && s.validate() == nil
-	if isTransfer {
-		s.buildSteps()
-	}
-	if !isTransfer || s.Steps[0].Err != nil {
-		s.queue.HashStates(&s.Message)
-		return false, s.finishParse(network, author, err)
-	}
-	return true, nil
-}
-
-// SelectStepDigests returns the Digests of a statement that ParseTransfer has accepted.
-func SelectStepDigests(kind message.Kind, digests *TransferDigests) (consumed, produced receipt.Digest) {
-	if kind == message.KindSettle {
-		return digests.Transit, digests.Output
-	}
-	return digests.Input, digests.Transit
-}
-
-// Digests returns the digests of all the steps of s, for Reload.
-func (s *Statement) Digests() []receipt.Digest { return s.digests }
-
-// Reload repeats a Parse that succeeded, given its OrderID and Digests, without
-// hashing or validating again. The inputs that have a state get a zero Digest.
-func (s *Statement) Reload(author label.LedgerID, encoded []byte, orderID receipt.OrderID, digests []receipt.Digest) {
-	s.encodedOrder, _ = s.Unmarshal(encoded, false) // Parse accepted the same bytes.
-	s.Author, s.OrderID = author, orderID
-	s.buildSteps()
-	copy(s.digests, digests)
-	s.restoreStates()
 }
 
 // EncodedOrder returns the part of the parsed input that AppendWithEncodedOrder takes.

@@ -3,7 +3,6 @@ package transition
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
@@ -42,9 +41,8 @@ func (s *Statement) ComputeSteps() {
 	}
 	clear(s.digests)
 	for index := range s.Steps {
-		s.queueTransits(&s.Steps[index])
+		s.hashTransits(&s.Steps[index])
 	}
-	s.queue.Flush()
 	s.hashReturnedDigests()
 	s.restoreStates()
 	if s.Kind != message.KindSettle && s.Kind != message.KindRestore {
@@ -53,30 +51,20 @@ func (s *Statement) ComputeSteps() {
 	for index := range s.Steps {
 		step := &s.Steps[index]
 		for outputIndex := range step.Outputs {
-			if output := &step.Outputs[outputIndex]; s.needsDigests(output) {
-				s.queue.AddState(&step.Produced[outputIndex], output)
-			}
+			step.Produced[outputIndex] = step.Outputs[outputIndex].Digest()
 		}
 	}
-	s.queue.Flush()
 }
 
-func (s *Statement) needsDigests(state *receipt.State) bool {
-	return s.HashedIssuers.IsEmpty() || slices.ContainsFunc(state.Backing, func(share receipt.Share) bool { return s.HashedIssuers.Contains(share.Issuer) })
-}
-
-// queueTransits queues the transit digests that step produces, in an Export, or otherwise consumes.
-func (s *Statement) queueTransits(step *Step) {
+// hashTransits sets the transit digests that step produces, in an Export, or otherwise consumes.
+func (s *Statement) hashTransits(step *Step) {
 	for index := range step.Consumed {
-		if !s.needsDigests(&step.States[index]) {
-			continue
-		}
 		position := receipt.Position{Item: step.Position.Item, Index: step.Position.Index + index}
 		stateDigest, transit := &step.Item.Inputs[position.Index].Digest, &step.Consumed[index]
 		if s.Kind == message.KindExport {
 			step.Consumed[index], transit = *stateDigest, &step.Produced[index]
 		}
-		s.queue.addTransit(transit, stateDigest, &s.OrderID, position)
+		*transit = receipt.TransitDigest(*stateDigest, s.OrderID, position)
 	}
 }
 
