@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/bits"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -80,7 +81,11 @@ func (s *session) endAttempt(replica *stream, err error) {
 		if cause.Code() == codes.Unauthenticated {
 			class = ErrUnauthenticated
 		}
-		s.setStreamError(replica, &replicaError{class, replica.id, cause.Message()})
+		text := cause.Message()
+		if cause.Code() == codes.Unimplemented && strings.HasPrefix(text, "unknown service") {
+			text = "the replica runs an earlier release than this client; its operator must upgrade the ledger"
+		}
+		s.setStreamError(replica, &replicaError{class, replica.id, text})
 	}
 	if wasUsable {
 		s.resendEntries(replica)

@@ -22,7 +22,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Replica_Exchange_FullMethodName = "/tessera.v1.Replica/Exchange"
+	Replica_Exchange_FullMethodName = "/tessera.v2.Replica/Exchange"
 )
 
 // ReplicaClient is the client API for Replica service.
@@ -109,7 +109,7 @@ type Replica_ExchangeServer = grpc.BidiStreamingServer[api.RequestBatch, api.Res
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Replica_ServiceDesc = grpc.ServiceDesc{
-	ServiceName: "tessera.v1.Replica",
+	ServiceName: "tessera.v2.Replica",
 	HandlerType: (*ReplicaServer)(nil),
 	Methods:     []grpc.MethodDesc{},
 	Streams: []grpc.StreamDesc{

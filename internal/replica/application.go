@@ -28,13 +28,20 @@ func (a application) BuildPayload(receipt.Timestamp) (payload []byte, decoded an
 func (a application) CheckBlock(block *consensus.Block) error {
 	inputs, err := a.engine.VerifyPayload(block.Payload, a.newDeliveryVerifier(block))
 	if err == nil {
+		err = a.checkRulesVersion(inputs)
+	}
+	if err == nil {
 		block.Decoded = inputs
 	}
 	return err
 }
 
 func (a application) CheckParts(block *consensus.Block, parts consensus.PartSet) bool {
-	return a.engine.CheckParts(block, parts, a.newDeliveryVerifier(block))
+	return a.engine.CheckParts(block, parts, a.newDeliveryVerifier(block)) && a.checkRulesVersion(block.Decoded.(*execution.Inputs)) == nil
+}
+
+func (a application) checkRulesVersion(inputs *execution.Inputs) error {
+	return a.upgrader.CheckProposal(inputs.RulesVersion, len(inputs.Requests)+len(inputs.Deliveries))
 }
 
 func (a application) newDeliveryVerifier(block *consensus.Block) func([]*proof.Delivery) error {

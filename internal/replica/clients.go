@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
@@ -16,6 +18,10 @@ func (r *Replica) HandleClientRequests(now clock.Reading, client session.Client,
 	from := r.sessions.OpenSession(client)
 	if r.repair != nil {
 		refuseOutcomeRequests(from, batch, r.repair.CheckReady())
+	}
+	if err := r.upgrader.CheckReady(); err != nil {
+		refuseOutcomeRequests(from, batch, err)
+		refuseStateRequests(from, batch, err)
 	}
 	for _, entry := range batch.Submits {
 		r.pool.HandleSubmit(session.Reply{Session: from, Tag: entry.Tag}, entry.Request)
@@ -52,6 +58,21 @@ func refuseOutcomeRequests(from *session.Session, batch *api.RequestBatch, cause
 		session.Reply{Session: from, Tag: entry.Tag}.SendError(api.ErrorCode_UNAVAILABLE, cause)
 	}
 	batch.Submits, batch.Watches = nil, nil
+}
+
+// refuseStateRequests responds to the reads and queries of batch and removes them, except for those of the replica's status and keys.
+func refuseStateRequests(from *session.Session, batch *api.RequestBatch, cause error) {
+	for _, entry := range batch.Reads {
+		session.Reply{Session: from, Tag: entry.Tag}.SendError(api.ErrorCode_UNAVAILABLE, cause)
+	}
+	batch.Reads = nil
+	batch.Queries = slices.DeleteFunc(batch.Queries, func(entry *api.Query) bool {
+		isRefused := entry.Kind != api.QueryStatus && entry.Kind != api.QueryKeys && entry.Kind != api.QueryCancel
+		if isRefused {
+			session.Reply{Session: from, Tag: entry.Tag}.SendError(api.ErrorCode_UNAVAILABLE, cause)
+		}
+		return isRefused
+	})
 }
 
 func (r *Replica) flushResponses() {

@@ -3,7 +3,6 @@ package replica
 import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
-	"github.com/tevora-clearing/tessera/internal/replica/detection"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/heads"
 	"github.com/tevora-clearing/tessera/internal/replica/query"
@@ -50,6 +49,3 @@ const (
 	FrameStorageShortage
 	FrameMemoryShortage
 )
-
-// announcementPrefix starts a frame of package upgrade.
-var announcementPrefix = []byte{FrameDetection, detection.ComponentRulesVersion}

@@ -56,12 +56,15 @@ func (r *Replica) maybePropose() clock.Instant {
 }
 
 func (r *Replica) buildPayload() ([]byte, *execution.Inputs) {
+	rulesVersion, isLegacy := r.upgrader.SelectRulesVersion()
+	inputs := &execution.Inputs{RulesVersion: rulesVersion}
+	if isLegacy {
+		return inputs.EncodePayload(), inputs
+	}
 	maxBytes := r.core.CongestionWindow()
 	requests, requestBytes := r.pool.SelectRequests(maxBytes)
 	deliveries := r.endpoint.SelectDeliveries(min(maxBytes-requestBytes, blockdata.MaxDeliveryBytes))
-	inputs := &execution.Inputs{
-		Requests: requests, Deliveries: r.backpressure.LimitDeliveries(r.endpoint, deliveries), RulesVersion: r.upgrader.SelectRulesVersion(),
-	}
+	inputs.Requests, inputs.Deliveries = requests, r.backpressure.LimitDeliveries(r.endpoint, deliveries)
 	payload := inputs.EncodePayload()
 	isFull := len(requests) < r.pool.SelectableCount() || len(payload) > min(blockdata.MaxDeliveryBytes*7/8, maxBytes/2) || r.ledgerTimer <= r.engine.CommittedTime()
 	r.pacer.RecordProposal(r.loop.Now(), isFull)

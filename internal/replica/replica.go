@@ -4,7 +4,6 @@
 package replica
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/channel"
@@ -91,19 +90,16 @@ func (r *Replica) HandlePeerMessage(now clock.Reading, from proof.ReplicaID, fra
 		return
 	}
 	kind, body := frame[0], frame[1:]
-	announcement, isAnnouncement := bytes.CutPrefix(frame, announcementPrefix)
 	switch {
 	case r.repair != nil && kind != FrameSnapshot:
 	case kind == FrameDelivery:
 		r.handleDelivery(from, body)
-	case kind == FrameDetection && !isAnnouncement:
+	case kind == FrameDetection:
 		r.detector.HandleFrame(from, body)
 	case kind == FrameMemoryShortage:
 		r.memoryGuard.HandleAnnouncement(from, body)
 	case from.Ledger != r.config.ID.Ledger:
 		// The other kinds are valid only inside a ledger.
-	case isAnnouncement:
-		r.upgrader.HandleAnnouncement(from.Index, announcement)
 	case kind == FrameConsensus:
 		r.core.HandleMessage(now, from.Index, body)
 	case kind == FrameRequests:

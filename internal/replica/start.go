@@ -129,8 +129,7 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 		Requests: r.pool, Deliveries: r.endpoint, IsLeader: core.IsLeader, FullDeliveryBytes: config.Options.Channel.DeliveryBytes,
 	})
 	r.upgrader = upgrade.New(r.loop, upgrade.Config{
-		Ledger: state, Pool: r.pool, Store: r.store, GetCommittedHeight: r.engine.CommittedHeight, IsLeader: core.IsLeader, FramePrefix: announcementPrefix,
-		RequestViewChange: core.RequestViewChange, IsCopyingHistory: r.isCopyingHistory,
+		Engine: r.engine, Ledger: state, Store: r.store, SubmitPayload: r.pool.SubmitPayload, IsCopyingHistory: r.isCopyingHistory,
 	})
 	r.detector = detection.New(r.loop, detection.Config{
 		Engine: r.engine, Ledger: state, Channels: r.endpoint, Store: r.store, Heads: r.heads, Keyring: config.Keyring, Signer: config.Signer,
@@ -140,7 +139,7 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 	})
 	r.queries = query.New(r.loop, query.Config{
 		Consensus: core, Engine: r.engine, Channels: r.endpoint, Evidence: r.detector, Ledger: state, Store: r.store,
-		Keyring: config.Keyring, Verifier: config.Verifier, GetStatus: r.getStatusResult, IsUpgradeRunning: r.upgrader.IsRunning,
+		Keyring: config.Keyring, Verifier: config.Verifier, GetStatus: r.getStatusResult, IsUpgradeRunning: r.upgrader.IsMigrating,
 		GetIdleCPURatio: config.GetIdleCPURatio, IsCopyingHistory: r.isCopyingHistory,
 	})
 	return nil

@@ -63,7 +63,7 @@ func (r *Replica) Status() Status {
 		Ready: true, Leader: r.core.IsLeader(), Recovering: r.core.IsRecovering(), View: r.core.View(),
 		Height: r.engine.CommittedHeight(), BlockTime: r.engine.CommittedTime(),
 		PendingRequests: r.pool.Len(), PendingBytes: r.sessions.PendingBytes(),
-		StateBytes: r.engine.Tables().SizeBytes(), BinaryVersion: r.config.BinaryVersion, RulesVersion: r.engine.Ledger().RulesVersion(),
+		StateBytes: r.engine.Tables().SizeBytes(), BinaryVersion: r.config.BinaryVersion, RulesVersion: r.engine.RulesVersion(),
 		Counters: r.counters, Consensus: r.core.Counters(), Channel: r.endpoint.Counters, OversizedIssuers: r.detector.OversizedIssuers(),
 		LimitedIssuers: r.memoryGuard.LimitedIssuers(),
 	}
@@ -74,7 +74,7 @@ func (r *Replica) Status() Status {
 	if shortage != nil {
 		status.SheddingCause = shortage.Error()
 	}
-	err := cmp.Or(r.loop.Err(), r.repair.CheckReady(), r.core.CheckReady(), r.detector.CheckReady(), r.checkBlockTime())
+	err := cmp.Or(r.loop.Err(), r.repair.CheckReady(), r.upgrader.CheckReady(), r.core.CheckReady(), r.detector.CheckReady(), r.checkBlockTime())
 	if err != nil {
 		status.Ready, status.Cause = false, strings.TrimPrefix(err.Error(), consensus.ErrNotReady.Error()+": ")
 		if height, storedChunks, totalChunks := r.loader.Progress(); height > 0 {

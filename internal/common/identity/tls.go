@@ -20,8 +20,8 @@ import (
 
 // ALPN names of the two protocols that share a replica's port.
 const (
-	// ProtocolReplica is version 1 of the frames between replicas.
-	ProtocolReplica = "tessera/1"
+	// ProtocolReplica is version 2 of the frames between replicas.
+	ProtocolReplica = "tessera/2"
 	// ProtocolClient is gRPC.
 	ProtocolClient = "h2"
 )

@@ -34,8 +34,6 @@ const (
 const (
 	componentGossip byte = iota
 	componentResolver
-	// ComponentRulesVersion is reserved for package upgrade. HandleFrame ignores it.
-	ComponentRulesVersion
 	componentChallenges
 	componentRetirement
 	componentHeads

@@ -12,6 +12,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/gossip"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/legacy"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -68,23 +69,31 @@ func (e *Engine) ExecuteBlock(block *consensus.Block, inputs *Inputs) proof.Head
 		Inputs: inputs, Events: events, time: block.Time, channels: e.channels, indexKeys: make([]uint64, 0, len(block.Payload)/64),
 	}
 
-	excludesOutages := ledger.HasHeartbeats(e.ledger.RulesVersion())
-	e.beginTransaction(inputs)
+	rulesVersion := max(e.rulesVersion, inputs.RulesVersion)
+	if legacy.UsesFormatVersion1(rulesVersion) {
+		e.tables.BeginVersion1()
+	} else {
+		e.tables.Begin()
+	}
 	e.channels.BeginBlock(&e.committed.Header, block.Time)
-	if excludesOutages {
+	if legacy.HasHeartbeats(e.rulesVersion) {
 		e.channels.ExcludeOutage(e.CommittedTime())
 	}
-	e.prepareBatches(inputs, func() {
-		batches := e.applyDeliveries(inputs)
-		context := ledger.BlockContext{Height: block.Height, Time: block.Time, Unresponsive: e.channels.Unresponsive(), RulesVersion: inputs.RulesVersion}
-		e.executor.ExecuteBlock(context, inputs.Requests, batches, e.executed)
-		e.executed.OwnerKeys = e.ledger.CopyOwnerKeys()
-		e.channels.DropOutboxes(e.ledger.RetiredLedgers())
-	})
+	if e.isLegacyBlock(inputs) {
+		e.executeLegacyBlock(block, inputs)
+	} else {
+		e.prepareBatches(inputs, func() {
+			batches := e.applyDeliveries(inputs)
+			context := ledger.BlockContext{Height: block.Height, Time: block.Time, Unresponsive: e.channels.Unresponsive(), RulesVersion: rulesVersion}
+			e.executor.ExecuteBlock(context, inputs.Requests, batches, e.executed)
+			e.executed.OwnerKeys = e.ledger.CopyOwnerKeys()
+		})
+	}
+	e.channels.DropOutboxes(e.ledger.RetiredLedgers())
 	var err error
 	var contents *compaction.ContentsDigest
 	tasks := append([]func(){func() { err = events.BuildTree() }}, e.channels.ListHashingTasks()...)
-	if ledger.HasContentsDigest(e.ledger.RulesVersion()) {
+	if legacy.HasContentsDigest(rulesVersion) {
 		tasks = append(tasks, func() { contents = new(compaction.ComputeContentsDigest(block.Encoded())) })
 	}
 	e.runBlockTasks(block.Payload, tasks...)
@@ -101,8 +110,8 @@ func (e *Engine) ExecuteBlock(block *consensus.Block, inputs *Inputs) proof.Head
 
 // GetNextTimer returns the earliest block time at which a block without inputs is due, or receipt.Never.
 func (e *Engine) GetNextTimer() receipt.Timestamp {
-	if !ledger.HasHeartbeats(e.ledger.RulesVersion()) {
-		return e.ledger.NextTimer()
+	if e.NeedsUpgrade() {
+		return e.CommittedTime()
 	}
 	return min(e.ledger.NextTimer(), e.channels.GetNextHeartbeatTime(e.CommittedTime()))
 }
@@ -134,7 +143,7 @@ func (e *Engine) CommitBlock() {
 	if e.loop.Err() != nil {
 		return
 	}
-	e.committed = events.Certified
+	e.committed, e.rulesVersion = events.Certified, max(e.rulesVersion, inputs.RulesVersion)
 	if e.ledger.KeyEpoch() != e.committed.Header.Epoch {
 		e.loop.Halt(e.learnOwnKeys(events))
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/channel"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/legacy"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -47,12 +48,14 @@ type Engine struct {
 
 	tables   *table.Store
 	ledger   *ledger.Ledger
+	legacy   *legacy.Ledger
 	executor Executor
 	channels *channel.State
 	logBytes *table.Table
 
-	committed proof.CertifiedHeader
-	executed  *Result
+	committed    proof.CertifiedHeader
+	rulesVersion uint8
+	executed     *Result
 }
 
 // New returns an Engine with the state at genesis.
@@ -62,6 +65,10 @@ func New(loop *eventloop.Loop, config Config) *Engine {
 	config.Tables.Version1Names = version1TableNames
 	e := &Engine{loop: loop, config: config, tables: table.NewStore(config.Tables)}
 	e.ledger = ledger.New(config.Ledger, e.tables, config.Verifier)
+	e.legacy = legacy.New(legacy.Config{
+		ID: config.Ledger.ID, Genesis: config.Ledger.Genesis, RunParallel: loop.RunParallel,
+		TombstoneMemoryBytes: config.Ledger.TombstoneMemoryBytes, ParkedStepMemoryBytes: config.Ledger.ParkedStepMemoryBytes,
+	}, e.tables, config.Verifier)
 	e.executor = e.ledger
 	if config.NewExecutor != nil {
 		e.executor = config.NewExecutor(e.ledger, e.tables)
@@ -135,7 +142,8 @@ func (e *Engine) InstallSnapshot(restorer *table.Restorer, certifiedHeader []byt
 	if err != nil {
 		return err
 	}
-	err = e.ledger.CheckStoredRulesVersion()
+	e.rulesVersion = e.legacy.GetStoredRulesVersion()
+	err = ledger.CheckRulesVersion(e.rulesVersion)
 	if err != nil {
 		return fmt.Errorf("snapshot at height %d: %w", certified.Header.Height, err)
 	}

@@ -12,6 +12,8 @@ const (
 	// rulesVersion2 is that of release 9fe2ba7, and rulesVersion3 that of 877c948.
 	rulesVersion2 uint8 = 2
 	rulesVersion3 uint8 = 3
+	// UpgradeRulesVersion is selected by the last block that this package executes.
+	UpgradeRulesVersion uint8 = 4
 )
 
 // getRequiredRulesVersion returns the first version that executes requests of kind.

@@ -44,6 +44,7 @@ type replicaService struct {
 func (s *server) newGRPCServer() *grpc.Server {
 	grpcServer := grpc.NewServer(
 		grpc.Creds(completedHandshake{credentials.NewTLS(nil)}),
+		grpc.UnknownServiceHandler(refuseOtherRelease),
 		grpc.ForceServerCodec(service.Codec{}),
 		grpc.MaxRecvMsgSize(api.MaxRequestBatchBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
@@ -55,6 +56,12 @@ func (s *server) newGRPCServer() *grpc.Server {
 	)
 	service.RegisterReplicaServer(grpcServer, &replicaService{server: s})
 	return grpcServer
+}
+
+func refuseOtherRelease(_ any, stream grpc.ServerStream) error {
+	method, _ := grpc.MethodFromServerStream(stream)
+	return status.Errorf(codes.Unimplemented, "the client is from another release than the replica: it calls %.80s, expected %s; upgrade the older one",
+		method, service.Replica_Exchange_FullMethodName)
 }
 
 // Exchange serves one client stream.

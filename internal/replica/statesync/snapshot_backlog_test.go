@@ -8,9 +8,12 @@ import (
 )
 
 // discardedFile is a data file and its writer.
-type discardedFile struct{ storagetypes.DataFile }
+type discardedFile struct {
+	storagetypes.DataFile
+	source *fakeSource
+}
 
-func (discardedFile) AppendChunk([]byte) error                 { return nil }
+func (f discardedFile) AppendChunk(chunk []byte) error         { return f.source.AppendChunk(chunk) }
 func (f discardedFile) Commit() (storagetypes.DataFile, error) { return f, nil }
 func (discardedFile) Close() error                             { return nil }
 func (discardedFile) Release()                                 {}
@@ -18,15 +21,14 @@ func (discardedFile) Description() *storagetypes.FileDescription {
 	return new(storagetypes.FileDescription)
 }
 
-func (*fakeSource) CreateDataFile(storagetypes.FileAccess) (storagetypes.DataFileWriter, error) {
-	return discardedFile{}, nil
+func (f *fakeSource) CreateDataFile(storagetypes.FileAccess) (storagetypes.DataFileWriter, error) {
+	return discardedFile{source: f}, nil
 }
 
 func newIncrementalSnapshotter(t *testing.T) (*Snapshotter, *fakeSource, *looptest.Host) {
 	host := looptest.NewHost()
 	snapshotter, source := newTestSnapshotter(t, host.Loop)
 	t.Cleanup(snapshotter.Close)
-	source.isIncremental = true
 	return snapshotter, source, host
 }
 

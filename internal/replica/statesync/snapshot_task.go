@@ -16,12 +16,10 @@ var errWriteAbandoned = errors.New("the snapshot write was abandoned")
 
 // snapshotTask stores one snapshot in steps of one chunk. Any thread may run them.
 type snapshotTask struct {
-	config *SnapshotterConfig
-	ledger label.LedgerID
-	height uint64
-	// Exactly one of these is set.
+	config     *SnapshotterConfig
+	ledger     label.LedgerID
+	height     uint64
 	checkpoint *table.Checkpoint
-	version1   *table.Snapshot
 
 	// hasWrittenIncrement means that checkpoint holds no captured pages any more.
 	hasWrittenIncrement atomic.Bool
@@ -56,7 +54,7 @@ func (t *snapshotTask) runSteps(scope taskScope, stepCount int) (isFinished bool
 }
 
 func (t *snapshotTask) hasUnwrittenIncrement() bool {
-	return t.checkpoint != nil && !t.hasWrittenIncrement.Load()
+	return !t.hasWrittenIncrement.Load()
 }
 
 // isHoldingRecords reports whether the task keeps captured pages or frozen records in memory.
@@ -89,16 +87,9 @@ func (t *snapshotTask) abandonWrite() {
 	if t.stop != nil {
 		t.stop()
 	}
-	if t.version1 != nil {
-		t.version1.Release()
-	}
 }
 
 func (t *snapshotTask) writeAllFiles() error {
-	if t.version1 != nil {
-		defer t.version1.Release()
-		return t.writeSnapshotFile(t.version1.WriteChunks, nil)
-	}
 	err := t.checkpoint.WriteIncrement(t.createDataFile)
 	if err != nil {
 		return err
@@ -112,7 +103,7 @@ func (t *snapshotTask) writeAllFiles() error {
 	if err != nil {
 		return err
 	}
-	return t.writeSnapshotFile(func(write func([]byte) error) error { return write(root) }, files)
+	return t.writeSnapshotFile(root, files)
 }
 
 func (t *snapshotTask) createDataFile(access storagetypes.FileAccess) (storagetypes.DataFileWriter, error) {
@@ -120,7 +111,7 @@ func (t *snapshotTask) createDataFile(access storagetypes.FileAccess) (storagety
 	return steppedFileWriter{file, t}, err
 }
 
-func (t *snapshotTask) writeSnapshotFile(writeChunks func(write func([]byte) error) error, files []storagetypes.FileDescription) (err error) {
+func (t *snapshotTask) writeSnapshotFile(root []byte, files []storagetypes.FileDescription) (err error) {
 	entry, err := t.config.Store.ReadEntry(t.height)
 	if errors.Is(err, storagetypes.ErrCorrupt) || errors.Is(err, storagetypes.ErrPruned) {
 		t.skipCause = err
@@ -141,7 +132,7 @@ func (t *snapshotTask) writeSnapshotFile(writeChunks func(write func([]byte) err
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	err = writeChunks(func(data []byte) error { return t.finishStep(file.AppendChunk, data) })
+	err = t.finishStep(file.AppendChunk, root)
 	if err != nil {
 		return err
 	}

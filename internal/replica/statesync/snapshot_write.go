@@ -156,9 +156,7 @@ func (s *Snapshotter) finishWrite(w *snapshotWrite) {
 		return
 	}
 	s.writes = slices.Delete(s.writes, 0, 1)
-	if task.checkpoint != nil {
-		s.config.Source.Tables().CompleteCheckpoint()
-	}
+	s.config.Source.Tables().CompleteCheckpoint()
 	if task.skipCause != nil {
 		s.loop.Logger().Warn("skipped a snapshot whose block is unreadable", "height", task.height, "error", task.skipCause)
 		return

@@ -49,7 +49,7 @@ type SnapshotSource interface {
 	CommittedTime() receipt.Timestamp
 	// LogBytes returns the total size of all blocks, which is equal on all replicas.
 	LogBytes() int64
-	// UsesFormatVersion1 selects whole snapshots instead of incremental checkpoints.
+	// UsesFormatVersion1 means that the state can have no checkpoint yet.
 	UsesFormatVersion1() bool
 }
 
@@ -61,7 +61,6 @@ type SnapshotStore interface {
 	CreateDataFile(access storagetypes.FileAccess) (storagetypes.DataFileWriter, error)
 	// SetPruneLimit protects the blocks from height on, and from time on, from pruning.
 	SetPruneLimit(height uint64, time int64)
-	SetCompactionPaused(isPaused bool)
 }
 
 // SnapshotterConfig is what NewSnapshotter needs.
@@ -97,6 +96,8 @@ func NewSnapshotter(loop *eventloop.Loop, config SnapshotterConfig) *Snapshotter
 	return &Snapshotter{loop: loop, config: config}
 }
 
+// getWindowDuration keeps the windows of format version 1, because they select the first checkpoint after it.
+// A replay must take the same ones, since a checkpoint changes which slots later records get.
 func (s *Snapshotter) getWindowDuration() time.Duration {
 	if s.config.Source.UsesFormatVersion1() {
 		return s.config.Options.Period
@@ -124,7 +125,7 @@ func (s *Snapshotter) HandleCommit() {
 	previousBytes := s.windowLogBytes
 	s.window, s.windowLogBytes = window, source.LogBytes()
 	interval := s.computeIntervalBytes()
-	if s.windowLogBytes/interval != previousBytes/interval {
+	if s.windowLogBytes/interval != previousBytes/interval && !source.UsesFormatVersion1() {
 		s.captureState()
 	}
 }
@@ -134,9 +135,6 @@ func (s *Snapshotter) HandleCommit() {
 func (s *Snapshotter) computeIntervalBytes() int64 {
 	source, options := s.config.Source, &s.config.Options
 	stateBytes := source.Tables().SizeBytes()
-	if source.UsesFormatVersion1() {
-		return max(min(stateBytes, options.MaxLogBytes), options.MinLogBytes)
-	}
 	// Each interval divides the longest one, so a changing size cannot postpone a checkpoint beyond that.
 	interval := options.MinLogBytes
 	for interval < stateBytes && 2*interval <= options.MaxLogBytes {
@@ -164,26 +162,14 @@ func (s *Snapshotter) computeBacklogPercent() int {
 }
 
 func (s *Snapshotter) captureState() {
-	// A whole snapshot that has not started is superseded.
-	if len(s.writes) == 2 && s.writes[1].task.version1 != nil {
-		s.writes[1].task.abandonWrite()
-		s.writes = s.writes[:1]
-	}
 	for s.computeBacklogPercent() >= 100 && s.loop.Err() == nil {
 		s.reduceBacklog()
 	}
 	if s.loop.Err() != nil {
 		return
 	}
-	tables := s.config.Source.Tables()
-	w := &snapshotWrite{task: &snapshotTask{config: &s.config, ledger: s.loop.ID().Ledger, height: s.config.Source.CommittedHeight()}}
-	if s.config.Source.UsesFormatVersion1() {
-		w.task.version1, w.sizeBytes = tables.Snapshot(), tables.SizeBytes()
-	} else {
-		w.task.checkpoint = tables.Checkpoint()
-		w.sizeBytes = w.task.checkpoint.SizeBytes()
-	}
-	s.writes = append(s.writes, w)
+	task := &snapshotTask{config: &s.config, ledger: s.loop.ID().Ledger, height: s.config.Source.CommittedHeight(), checkpoint: s.config.Source.Tables().Checkpoint()}
+	s.writes = append(s.writes, &snapshotWrite{task: task, sizeBytes: task.checkpoint.SizeBytes()})
 }
 
 // resetSchedule continues the schedule from an installed snapshot.
@@ -194,8 +180,6 @@ func (s *Snapshotter) resetSchedule() {
 
 // updatePruneLimit also keeps the last period, whose outcomes clients may still retry for.
 func (s *Snapshotter) updatePruneLimit() {
-	// Until the rules change, a replica can return to the first release, which copies only whole blocks.
-	s.config.Store.SetCompactionPaused(s.config.Source.UsesFormatVersion1())
 	s.config.Store.SetPruneLimit(s.config.GetOldestNeededHeight(), int64(s.config.Source.CommittedTime().Add(-s.config.Options.Period)))
 }
 

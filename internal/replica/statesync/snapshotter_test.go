@@ -16,7 +16,7 @@ import (
 
 // fakeSource is the source and the store of a Snapshotter, and its one snapshot file.
 type fakeSource struct {
-	isIncremental bool
+	usesFormatVersion1 bool
 	storagetypes.SnapshotWriter
 	SnapshotStore
 	tables      *table.Store
@@ -32,8 +32,7 @@ func (*fakeSource) CommittedHeight() uint64            { return 1 }
 func (f *fakeSource) CommittedTime() receipt.Timestamp { return f.blockTime }
 func (f *fakeSource) LogBytes() int64                  { return f.logBytes }
 func (*fakeSource) SetPruneLimit(uint64, int64)        {}
-func (f *fakeSource) UsesFormatVersion1() bool         { return !f.isIncremental }
-func (*fakeSource) SetCompactionPaused(bool)           {}
+func (f *fakeSource) UsesFormatVersion1() bool         { return f.usesFormatVersion1 }
 func (*fakeSource) Close() error                       { return nil }
 
 func (*fakeSource) ReadEntry(uint64) (storagetypes.Entry, error) { return storagetypes.Entry{}, nil }
@@ -73,34 +72,34 @@ func newTestSnapshotter(t *testing.T, loop *eventloop.Loop) (*Snapshotter, *fake
 	}), source
 }
 
-// A state transfer needs two peers with the same latest snapshot, so a release with
-// another schedule can halt a ledger during a rolling upgrade.
-func TestSnapshotScheduleMatchesSecondRelease(t *testing.T) {
-	const period, minLogBytes, maxLogBytes = 15 * time.Second, 8 << 20, 96 << 20
+// A checkpoint changes which slots later records get, so the replay of an earlier release's log needs that release's schedule.
+func TestFormatVersion1HasWindowsButNoCheckpoints(t *testing.T) {
+	const period, minLogBytes = 15 * time.Second, 8 << 20
 	snapshotter, source := newTestSnapshotter(t, looptest.NewHost().Loop)
-	takesSnapshot := func(elapsed time.Duration, logBytes int64) bool {
+	takesCheckpoint := func(elapsed time.Duration, logBytes int64) bool {
 		source.blockTime, source.logBytes = source.blockTime.Add(elapsed), logBytes
 		snapshotter.HandleCommit()
-		defer snapshotter.abandonWrites()
 		return len(snapshotter.writes) > 0
 	}
-	for _, stateBytes := range []int64{0, 40 << 20, 100 << 20} {
-		source.growState(t, stateBytes)
-		takesSnapshot(period, 0)
-		interval := max(min(source.tables.SizeBytes(), maxLogBytes), minLogBytes)
-		actual := [...]bool{takesSnapshot(period, interval-1), takesSnapshot(period-time.Microsecond, interval), takesSnapshot(time.Microsecond, interval)}
-		expected := [...]bool{false, false, true}
-		if actual != expected {
-			t.Errorf("with stateBytes %d, the snapshots before the interval, before the window and after both are %v, expected %v", stateBytes, actual, expected)
-		}
+	source.usesFormatVersion1 = true
+	if takesCheckpoint(period, minLogBytes) || takesCheckpoint(period-time.Microsecond, 2*minLogBytes) {
+		t.Fatal("format version 1 took a checkpoint")
+	}
+	source.usesFormatVersion1 = false
+	if !takesCheckpoint(0, 2*minLogBytes) {
+		t.Error("the first block after format version 1 took no checkpoint, although its last window began one interval earlier")
 	}
 }
+
+// pacingPeriod makes the interval of steps a whole number of milliseconds.
+const pacingPeriod = 9 * time.Second
 
 // measureWriteDelay returns how much longer than its schedule the write of a snapshot takes.
 func measureWriteDelay(t *testing.T, roundDuration, congestionDuration time.Duration, idleRatio float64) time.Duration {
 	host := looptest.NewHost()
 	snapshotter, source := newTestSnapshotter(t, host.Loop)
 	source.growState(t, 16<<20)
+	snapshotter.config.Options.Period = pacingPeriod
 	snapshotter.config.IsDiskCongested = func() bool { return host.Loop.Now().Sub(clock.Start) < congestionDuration }
 	snapshotter.config.GetIdleCPURatio = func() float64 { return idleRatio }
 	snapshotter.captureState()
@@ -109,7 +108,7 @@ func measureWriteDelay(t *testing.T, roundDuration, congestionDuration time.Dura
 		stepInterval := snapshotter.writes[0].stepInterval
 		host.FinishTasks()
 		if source.isCommitted {
-			return host.Loop.Now().Sub(clock.Start) - time.Duration(source.chunkCount)*stepInterval
+			return host.Loop.Now().Sub(clock.Start) - time.Duration(source.chunkCount+1)*stepInterval // One step follows the increment.
 		}
 		host.AdvanceTime(roundDuration)
 	}
@@ -142,7 +141,7 @@ func TestSnapshotWritePausesOnACongestedDisk(t *testing.T) {
 		expected           time.Duration
 	}{
 		{"it resumes without a burst", 3 * time.Second, 1, 3 * time.Second},
-		{"pauses are limited to one period", time.Minute, 1, DefaultSnapshotOptions().Period},
+		{"pauses are limited to one period", time.Minute, 1, pacingPeriod},
 		{"a CPU shortage causes no pause", time.Minute, minPauseIdleRatio / 2, 0},
 	} {
 		if delay := measureWriteDelay(t, time.Millisecond, test.congestionDuration, test.idleRatio); delay != test.expected {

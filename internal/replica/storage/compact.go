@@ -34,9 +34,6 @@ func (c *compactor) getEncodedEnd(firstHeight uint64) uint64 {
 
 // selectCompactionStep requires the mutex; the step that it returns runs without it.
 func (s *Store) selectCompactionStep() (step func() error, endsTask bool) {
-	if s.isCompactionPaused {
-		return nil, false
-	}
 	for index, file := range s.compactor.finishedFiles {
 		if s.isObsolete(file) {
 			return func() error { return s.discardFinishedFile(index) }, false

@@ -14,7 +14,7 @@ import (
 
 // FormatVersion is the version of the files that this package writes. It reads earlier ones too.
 // It also rises with the execution rules, so that a release refuses blocks that it cannot execute.
-const FormatVersion = 3
+const FormatVersion = 4
 
 // Errors of a Store, for errors.Is.
 var (

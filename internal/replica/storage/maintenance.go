@@ -16,13 +16,6 @@ func (s *Store) SetPruneLimit(height uint64, time int64) {
 	s.pruneLimit, s.pruneLimitTime, s.mayHaveTask = height, time, true
 }
 
-// SetCompactionPaused keeps all blocks whole while isPaused. Compaction resumes at the next SetPruneLimit. It is concurrent.
-func (s *Store) SetCompactionPaused(isPaused bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.isCompactionPaused = isPaused
-}
-
 // SetLeasedHeight protects height and all higher ones for a peer that fetches a
 // snapshot, up to maxPinnedBytes. It is concurrent.
 func (s *Store) SetLeasedHeight(height uint64) {

@@ -96,21 +96,20 @@ type Store struct {
 	index  archiveIndex
 	recent recentCommits
 	// deferredArchives are ahead of the log, as after the loss of the data volume alone. They ascend.
-	deferredArchives   []*segment
-	damagedArchives    []*segment
-	active             *segment
-	output             *appender
-	pendingBlocks      map[uint64]extent
-	pruneLimit         uint64
-	pruneLimitTime     int64
-	isCompactionPaused bool
-	leasedHeight       uint64
-	prunedHeight       uint64 // lower heights were pruned since Open
-	snapshotHeight     uint64
-	mayHaveTask        bool // saves NextTask from scanning all segments on every call
-	scrub              scrubPass
-	taskRunning        bool
-	err                error
+	deferredArchives []*segment
+	damagedArchives  []*segment
+	active           *segment
+	output           *appender
+	pendingBlocks    map[uint64]extent
+	pruneLimit       uint64
+	pruneLimitTime   int64
+	leasedHeight     uint64
+	prunedHeight     uint64 // lower heights were pruned since Open
+	snapshotHeight   uint64
+	mayHaveTask      bool // saves NextTask from scanning all segments on every call
+	scrub            scrubPass
+	taskRunning      bool
+	err              error
 
 	// archiveMutex orders the removal of a closed segment and the creation of
 	// another one with the same name.

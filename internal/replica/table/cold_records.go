@@ -39,7 +39,10 @@ func (t *Table) MoveToColdFilesAbove(memoryBytes int) *Table {
 	if t.valueSize == variableSize || t.keySize+t.valueSize > maxColdRecordSize {
 		panic(fmt.Sprintf("table %s: cold records need a fixed size of at most %d bytes", t.name, maxColdRecordSize))
 	}
-	t.coldLimit = int64(memoryBytes)
+	t.setLimit(&t.coldLimit, memoryBytes)
+	if t.cold != nil {
+		return t
+	}
 	t.cold = &coldRecords{deletions: t.store.NewTable(t.name+".deletions", t.keySize, 0)}
 	for _, freezable := range []*Table{t, t.cold.deletions} {
 		freezable.memory.dropReference()

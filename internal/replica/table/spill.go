@@ -4,7 +4,7 @@ package table
 // first, until the table's records occupy at most memoryBytes of memory (0: no
 // limit). Replicas need equal limits for equal snapshots. It returns t.
 func (t *Table) SpillAbove(memoryBytes int) *Table {
-	t.spillLimit = int64(memoryBytes)
+	t.setLimit(&t.spillLimit, memoryBytes)
 	return t
 }
 

@@ -103,7 +103,10 @@ func (s *Store) Rollback() {
 	s.generation++
 }
 
-// Generation changes on each Rollback and Install. Caches of the store's
+// InvalidateCaches follows the writes of one of several users that share tables.
+func (s *Store) InvalidateCaches() { s.generation++ }
+
+// Generation changes on each Rollback, Install and InvalidateCaches. Caches of the store's
 // contents are valid for one generation.
 func (s *Store) Generation() uint64 { return s.generation }
 

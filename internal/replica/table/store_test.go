@@ -82,6 +82,8 @@ func TestMisusePanicsWithCause(t *testing.T) {
 	for expected, misuse := range map[string]func(*fixture){
 		"write: transaction open is false":   func(f *fixture) { f.maps[2].Put(makeModelKey(1), nil) },
 		"Snapshot: transaction open is true": func(f *fixture) { f.Begin(); f.Snapshot() },
+		"different declarations":             func(f *fixture) { f.NewTable("set", 2, 1) },
+		"an earlier declaration has 100":     func(f *fixture) { f.NewTable("spilled set", 2, 0).SpillAbove(1) },
 		"key has 1 bytes, expected 2":        func(f *fixture) { f.maps[0].Get([]byte{1}) },
 		"value has 0 bytes":                  func(f *fixture) { f.Begin(); f.maps[0].Put(makeModelKey(1), nil) },
 	} {

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
@@ -38,7 +39,8 @@ type counters struct {
 	coldCount     int
 }
 
-// NewTable declares a table whose values have valueSize bytes.
+// NewTable declares a table whose values have valueSize bytes. A repeated
+// declaration returns the same table, and must have the same sizes and limits.
 func (s *Store) NewTable(name string, keySize, valueSize int) *Table {
 	return s.addTable(schema{name: name, keySize: keySize, valueSize: valueSize, headerSize: fixedHeaderSize})
 }
@@ -55,14 +57,25 @@ func (s *Store) addTable(declaration schema) *Table {
 	declaration.nameHash = uint32(xxhash.Sum64String(declaration.name))
 	declaration.version1ID = s.findVersion1ID(&declaration)
 	for _, earlier := range s.tables {
+		if bytes.Equal(earlier.appendDeclaration(nil), declaration.appendDeclaration(nil)) {
+			return earlier
+		}
 		if earlier.nameHash == declaration.nameHash {
-			panic(fmt.Sprintf("table names %q and %q have the same hash", earlier.name, declaration.name))
+			panic(fmt.Sprintf("tables %q and %q have the same name hash and different declarations", earlier.name, declaration.name))
 		}
 	}
 	s.initialMemory.addReference()
 	t := &Table{store: s, schema: declaration, contents: contents{memory: s.initialMemory}}
 	s.tables = append(s.tables, t)
 	return t
+}
+
+// setLimit lets no declaration change a limit, which affects the positions of records and so the order of scans.
+func (t *Table) setLimit(limit *int64, memoryBytes int) {
+	if *limit != 0 && *limit != int64(memoryBytes) {
+		panic(fmt.Sprintf("table %s: memoryBytes is %d, an earlier declaration has %d", t.name, memoryBytes, *limit))
+	}
+	*limit = int64(memoryBytes)
 }
 
 // Len returns the number of records, including spilled and cold ones.

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"net"
 	"runtime"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -27,6 +29,8 @@ const (
 	minRedialDelay = 50 * time.Millisecond
 	maxRedialDelay = time.Second
 )
+
+var errOtherRelease = errors.New("the peer runs a release without replica protocol " + identity.ProtocolReplica + "; upgrade the older one")
 
 // direction says which side dialed a connection.
 type direction int
@@ -53,9 +57,9 @@ type peer struct {
 	isDialing   bool
 
 	// Only the goroutine that set isDialing uses these.
-	redialDelay   time.Duration
-	nextDialTime  time.Time
-	isUnreachable bool
+	redialDelay  time.Duration
+	nextDialTime time.Time
+	dialErr      error
 }
 
 func (p *peer) sendFrame(frame []byte) {
@@ -134,10 +138,13 @@ func (p *peer) dialPeer() {
 	err := p.connectIfNeeded()
 	p.redialDelay = min(max(2*p.redialDelay, minRedialDelay), maxRedialDelay)
 	p.nextDialTime = time.Now().Add(p.redialDelay)
-	if err != nil && !p.isUnreachable && p.transport.ctx.Err() == nil {
-		p.transport.config.Logger.Info("peer is unreachable", "peer", p.id.String(), "error", err)
+	switch logger := p.transport.config.Logger; {
+	case errors.Is(err, errOtherRelease) && !errors.Is(p.dialErr, errOtherRelease):
+		logger.Warn("peer counts as down", "peer", p.id.String(), "error", err)
+	case err != nil && p.dialErr == nil && p.transport.ctx.Err() == nil:
+		logger.Info("peer is unreachable", "peer", p.id.String(), "error", err)
 	}
-	p.isUnreachable = err != nil
+	p.dialErr = err
 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -178,7 +185,12 @@ func (p *peer) secureConnection(dialed net.Conn) error {
 		return err
 	}
 	secured := tls.Client(socket, p.transport.config.Identity.NewDialConfig(p.id))
-	if err := p.transport.runHandshake(secured); err != nil {
+	err = p.transport.runHandshake(secured)
+	// Package tls has no type for a received alert.
+	if err != nil && strings.HasSuffix(err.Error(), "no application protocol") {
+		return errOtherRelease
+	}
+	if err != nil {
 		return err
 	}
 	return p.addConnection(outbound, secured, socket)

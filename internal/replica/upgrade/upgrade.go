@@ -1,38 +1,33 @@
-// Package upgrade moves a ledger to the latest execution rules once its replicas
-// support them, and then migrates the state that older rules have left.
+// Package upgrade selects the block in which a ledger from an earlier release adopts the
+// latest rules, and then migrates the warrant numbers that only its archive has.
 package upgrade
 
 import (
-	"slices"
-	"time"
+	"errors"
+	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
-	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/message"
 )
 
-// blockRequestLifetime is the lifetime of the request that causes the block of an upgrade.
-const blockRequestLifetime = 30 * time.Second
-
-// leaderTimeout is how long a follower waits for the block of an upgrade that is due.
-const leaderTimeout = 10 * time.Second
-
 // firstReleaseRulesVersion is that of release b3ceb6e.
 const firstReleaseRulesVersion = 1
 
-// Ledger is the state that an upgrade changes.
-type Ledger interface {
-	RulesVersion() uint8
-	GetWarrantMigration() ledger.WarrantMigration
-	ListUnmigratedWarrants(start, end uint64) (indexKeys []uint64, isLastRange bool)
+// ErrUpgradePending matches the error of CheckReady.
+var ErrUpgradePending = errors.New("the ledger has not committed its upgrade block, which needs this release on at least three of its replicas")
+
+// Engine is the committed state.
+type Engine interface {
+	CommittedHeight() uint64
+	NeedsUpgrade() bool
 }
 
-// Pool takes the replica's own requests, and may drop them.
-type Pool interface {
-	SubmitPayload(kind message.RequestKind, payload []byte)
-	RequestBlock(lifetime time.Duration)
+// Ledger is the state that a migration of warrant numbers changes.
+type Ledger interface {
+	GetWarrantMigration() ledger.WarrantMigration
+	ListUnmigratedWarrants(start, end uint64) (indexKeys []uint64, isLastRange bool)
 }
 
 // Store is the replica's data directory.
@@ -44,90 +39,59 @@ type Store interface {
 
 // Config is what New needs.
 type Config struct {
-	Ledger             Ledger
-	Pool               Pool
-	Store              Store
-	GetCommittedHeight func() uint64
-	IsLeader           func() bool
+	Engine Engine
+	Ledger Ledger
+	Store  Store
+	// SubmitPayload takes the replica's own requests, and may drop them.
+	SubmitPayload func(kind message.RequestKind, payload []byte)
 	// IsCopyingHistory reports whether the blocks that Store lacks are still being fetched. Nil means false.
 	IsCopyingHistory func() bool
-	// RequestViewChange makes this replica time out.
-	RequestViewChange func()
-	// FramePrefix precedes the version in an announcement.
-	FramePrefix []byte
 }
 
-// Upgrader runs the upgrades of one replica. It is not safe for concurrent use.
+// Upgrader runs the upgrade of one replica. It is not safe for concurrent use.
 type Upgrader struct {
-	loop                              *eventloop.Loop
-	config                            Config
-	support                           rulesSupport
-	migrator                          warrantMigrator
-	advancedAt, viewChangeRequestedAt clock.Instant
+	loop     *eventloop.Loop
+	config   Config
+	migrator warrantMigrator
 }
 
-// New returns the Upgrader of a replica that starts now.
-func New(loop *eventloop.Loop, config Config) *Upgrader {
-	return &Upgrader{loop: loop, config: config, support: rulesSupport{startedAt: loop.Now()}}
+// New returns the Upgrader of a replica.
+func New(loop *eventloop.Loop, config Config) *Upgrader { return &Upgrader{loop: loop, config: config} }
+
+// CheckReady returns an error while the ledger can serve no client.
+func (u *Upgrader) CheckReady() error {
+	if u.config.Engine.NeedsUpgrade() {
+		return ErrUpgradePending
+	}
+	return nil
 }
 
-// HandleAnnouncement handles a frame, without its prefix, from the replica at index from.
-func (u *Upgrader) HandleAnnouncement(from uint8, body []byte) {
-	if len(body) == 1 {
-		u.support.recordAnnouncement(u.loop.Now(), from, body[0])
+// SelectRulesVersion returns blockdata.Payload.RulesVersion for the next block. If isLegacy, the frozen rules
+// execute that block, so it must have no inputs: they would drop an upgraded ledger's Export as malformed.
+func (u *Upgrader) SelectRulesVersion() (version uint8, isLegacy bool) {
+	switch engine := u.config.Engine; {
+	case engine.NeedsUpgrade():
+		return ledger.LatestRulesVersion, true
+	case engine.CommittedHeight() > 0:
+		return 0, false
+	case u.config.Store.IsFromFirstRelease():
+		// Only an upgrade block changes the default policy of that release.
+		return firstReleaseRulesVersion, true
 	}
+	return ledger.LatestRulesVersion, false
 }
 
-func (u *Upgrader) hasOutdatedRules() bool {
-	return (u.config.GetCommittedHeight() > 0 || u.config.Store.IsFromFirstRelease()) && u.config.Ledger.RulesVersion() < ledger.LatestRulesVersion
-}
-
-// isImminent reports whether the ledger may be about to adopt the latest rules.
-func (u *Upgrader) isImminent() bool {
-	return u.hasOutdatedRules() && u.loop.Now().Sub(max(u.support.startedAt, u.support.firstUnanimousAt)) < upgradeSettlingTime
-}
-
-// IsRunning reports whether an upgrade or a migration is expected to progress without an operator.
-func (u *Upgrader) IsRunning() bool { return u.isImminent() || u.isSearchingForWarrants() }
-
-// SelectRulesVersion returns blockdata.Payload.RulesVersion for the next block.
-func (u *Upgrader) SelectRulesVersion() uint8 {
-	// A ledger that started with the latest rules would keep the default policy of the release that created it.
-	if u.config.GetCommittedHeight() == 0 && u.config.Store.IsFromFirstRelease() {
-		return firstReleaseRulesVersion
+// CheckProposal returns why no honest leader proposes a new block with rulesVersion and inputCount requests and
+// deliveries. Consensus does not check a block that is locked, as one of an earlier release may be.
+func (u *Upgrader) CheckProposal(rulesVersion uint8, inputCount int) error {
+	expected, isLegacy := u.SelectRulesVersion()
+	switch {
+	case u.config.Engine.CommittedHeight() == 0 && rulesVersion == ledger.LatestRulesVersion:
+		// The leader's directory may be newer than this one.
+	case rulesVersion != expected:
+		return fmt.Errorf("the block's rules version is %d, expected %d", rulesVersion, expected)
+	case isLegacy && inputCount > 0:
+		return fmt.Errorf("the upgrade block has %d inputs, expected none", inputCount)
 	}
-	if u.config.Ledger.RulesVersion() < ledger.LatestRulesVersion && (u.config.GetCommittedHeight() == 0 || u.support.isDue(u.loop.Now())) {
-		return ledger.LatestRulesVersion
-	}
-	return 0
-}
-
-// Advance announces the latest rules or continues a migration, at most once in each
-// announcementInterval. The replica's gossip timer causes this call often enough.
-func (u *Upgrader) Advance() {
-	now := u.loop.Now()
-	if now.Sub(u.advancedAt) < announcementInterval {
-		return
-	}
-	u.advancedAt = now
-	if !u.hasOutdatedRules() {
-		u.maybeMigrateWarrants()
-		return
-	}
-	u.loop.BroadcastFrame(append(slices.Clone(u.config.FramePrefix), ledger.LatestRulesVersion))
-	if u.config.IsLeader() && u.support.isDue(now) {
-		// An idle ledger would otherwise commit no block that raises the version.
-		u.config.Pool.RequestBlock(blockRequestLifetime)
-	}
-	u.maybeReplaceLeader(now)
-}
-
-// maybeReplaceLeader times out on a leader that lacks the rules or withholds them. It waits for upgradeTimeout
-// even if all four support them, because a liar may have withheld its announcement from the leader.
-func (u *Upgrader) maybeReplaceLeader(now clock.Instant) {
-	dueAt := max(u.support.quorumAt.Add(upgradeTimeout), u.viewChangeRequestedAt)
-	if !u.config.IsLeader() && u.support.isDue(now) && now.Sub(dueAt) >= leaderTimeout {
-		u.viewChangeRequestedAt = now
-		u.config.RequestViewChange()
-	}
+	return nil
 }

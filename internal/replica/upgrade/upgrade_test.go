@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"errors"
-	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -15,10 +14,9 @@ import (
 	"github.com/tevora-clearing/tessera/internal/testkit/archivetest"
 	"github.com/tevora-clearing/tessera/internal/testkit/looptest"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/proof"
 )
 
-// fixture is the Ledger and the Pool of one Upgrader.
+// fixture is the Engine and the Ledger of one Upgrader.
 type fixture struct {
 	t        *testing.T
 	host     *looptest.Host
@@ -26,28 +24,23 @@ type fixture struct {
 	store    archivetest.Store
 
 	height            uint64
-	isLeader          bool
-	rulesVersion      uint8
+	needsUpgrade      bool
 	unmigratedNumbers []string
 
-	blockRequestCount int
-	submittedNumbers  []string
+	submittedNumbers []string
 }
 
-func newFixture(t *testing.T, rulesVersion uint8, unmigratedNumbers ...string) *fixture {
-	f := &fixture{t: t, host: looptest.NewHost(), height: 1, rulesVersion: rulesVersion, unmigratedNumbers: unmigratedNumbers}
-	f.upgrader = New(f.host.Loop, Config{
-		Ledger: f, Pool: f, Store: &f.store, FramePrefix: []byte{0xaa},
-		GetCommittedHeight: func() uint64 { return f.height },
-		IsLeader:           func() bool { return f.isLeader },
-	})
+func newFixture(t *testing.T, unmigratedNumbers ...string) *fixture {
+	f := &fixture{t: t, host: looptest.NewHost(), height: 1, unmigratedNumbers: unmigratedNumbers}
+	f.upgrader = New(f.host.Loop, Config{Engine: f, Ledger: f, Store: &f.store, SubmitPayload: f.submitPayload})
 	return f
 }
 
-func (f *fixture) RulesVersion() uint8 { return f.rulesVersion }
+func (f *fixture) CommittedHeight() uint64 { return f.height }
+func (f *fixture) NeedsUpgrade() bool      { return f.needsUpgrade }
 
 func (f *fixture) GetWarrantMigration() ledger.WarrantMigration {
-	return ledger.WarrantMigration{HasStarted: f.rulesVersion == ledger.LatestRulesVersion, UnmigratedCount: len(f.unmigratedNumbers)}
+	return ledger.WarrantMigration{HasStarted: true, UnmigratedCount: len(f.unmigratedNumbers)}
 }
 
 func (f *fixture) ListUnmigratedWarrants(_, _ uint64) (indexKeys []uint64, isLastRange bool) {
@@ -57,9 +50,7 @@ func (f *fixture) ListUnmigratedWarrants(_, _ uint64) (indexKeys []uint64, isLas
 	return indexKeys, true
 }
 
-func (f *fixture) RequestBlock(time.Duration) { f.blockRequestCount++ }
-
-func (f *fixture) SubmitPayload(kind message.RequestKind, payload []byte) {
+func (f *fixture) submitPayload(kind message.RequestKind, payload []byte) {
 	numbers, err := message.ParseWarrantNumbers(payload)
 	if err != nil || kind != message.RequestMigrateWarrants {
 		f.t.Fatalf("submitted a request of kind %v with parse error %v, expected a valid MigrateWarrants", kind, err)
@@ -91,97 +82,90 @@ func (f *fixture) expectIssuancePaused(expected bool) {
 	}
 }
 
-func TestNewLedgerStartsWithTheLatestRules(t *testing.T) {
-	f := newFixture(t, 0)
-	f.height = 0
-	if version := f.upgrader.SelectRulesVersion(); version != ledger.LatestRulesVersion {
-		t.Errorf("the first block has rules version %d, expected %d", version, ledger.LatestRulesVersion)
+func TestFollowerAcceptsOnlyWhatAnHonestLeaderProposes(t *testing.T) {
+	const latest = ledger.LatestRulesVersion
+	type proposal struct {
+		rulesVersion uint8
+		inputCount   int
 	}
-	f.expectIssuancePaused(false)
-}
-
-func TestReplicaAnnouncesUntilTheUpgrade(t *testing.T) {
-	f := newFixture(t, ledger.LatestRulesVersion-1)
-	f.advanceTime(announcementInterval)
-	f.advanceTime(announcementInterval / 2)
-	f.rulesVersion = ledger.LatestRulesVersion
-	f.advanceTime(announcementInterval)
-	var expected []looptest.Frame
-	for _, index := range []uint8{1, 2, 3} {
-		expected = append(expected, looptest.Frame{To: proof.ReplicaID{Index: index}, Bytes: []byte{0xaa, ledger.LatestRulesVersion}})
-	}
-	if !reflect.DeepEqual(f.host.Frames, expected) {
-		t.Errorf("frames are %v, expected %v", f.host.Frames, expected)
-	}
-}
-
-func TestOnlyTheLeaderRequestsTheBlockOfAnUpgrade(t *testing.T) {
-	for isLeader, expectedCount := range map[bool]int{true: 1, false: 0} {
-		f := newFixture(t, ledger.LatestRulesVersion-1)
-		f.isLeader = isLeader
-		// The upgrade is due once every peer has repeated its announcement.
-		for round, expectedVersion := range []uint8{0, ledger.LatestRulesVersion} {
-			for _, index := range []uint8{1, 2, 3} {
-				f.upgrader.HandleAnnouncement(index, []byte{ledger.LatestRulesVersion})
-			}
-			f.advanceTime(announcementInterval)
-			if version := f.upgrader.SelectRulesVersion(); version != expectedVersion {
-				t.Errorf("selected rules version after round %d is %d, expected %d", round, version, expectedVersion)
+	for _, test := range []struct {
+		name                             string
+		height                           uint64
+		needsUpgrade, isFromFirstRelease bool
+		// expected starts with this replica's own proposal.
+		expected []proposal
+	}{
+		{"new ledger", 0, false, false, []proposal{{latest, 1}, {latest, 0}}},
+		{"first release without blocks", 0, false, true, []proposal{{firstReleaseRulesVersion, 0}, {latest, 0}, {latest, 1}}},
+		{"before the upgrade block", 5, true, false, []proposal{{latest, 0}}},
+		{"after it", 6, false, false, []proposal{{0, 1}, {0, 0}}},
+	} {
+		f := newFixture(t)
+		f.height, f.needsUpgrade, f.store.HasFirstReleaseFormat = test.height, test.needsUpgrade, test.isFromFirstRelease
+		version, isLegacy := f.upgrader.SelectRulesVersion()
+		if own := test.expected[0]; version != own.rulesVersion || isLegacy != (own.inputCount == 0) {
+			t.Errorf("%s: selected version %d with isLegacy %t, expected %v", test.name, version, isLegacy, own)
+		}
+		for version := range latest + 1 {
+			for inputCount := range 2 {
+				err := f.upgrader.CheckProposal(version, inputCount)
+				if (err == nil) != slices.Contains(test.expected, proposal{version, inputCount}) {
+					t.Errorf("%s: version %d with %d inputs has the error %v", test.name, version, inputCount, err)
+				}
 			}
 		}
-		if f.blockRequestCount != expectedCount {
-			t.Errorf("with isLeader = %t, blockRequestCount is %d, expected %d", isLeader, f.blockRequestCount, expectedCount)
-		}
 	}
 }
 
-func TestIssuanceResumesIfPeersDoNotAnnounce(t *testing.T) {
-	f := newFixture(t, ledger.LatestRulesVersion-1)
-	f.expectIssuancePaused(true)
-	f.advanceTime(upgradeSettlingTime)
-	f.expectIssuancePaused(false)
+func TestMigrationWaitsForTheUpgradeBlock(t *testing.T) {
+	f := newFixture(t, "a-1")
+	f.store.AppendIssuance("a-1")
+	f.needsUpgrade = true
+	f.expectSubmittedAfter(searchInterval)
+	f.needsUpgrade = false
+	f.expectSubmittedAfter(searchInterval, "a-1")
 }
 
 func TestMigrationRepeatsNumbersUntilTheyAreCommitted(t *testing.T) {
-	f := newFixture(t, ledger.LatestRulesVersion, "c-3", "a-1")
+	f := newFixture(t, "c-3", "a-1")
 	f.store.AppendIssuance("a-1", "b-2")
 	f.store.AppendIssuance("c-3")
 	for range 2 {
-		f.expectSubmittedAfter(announcementInterval, "a-1", "c-3")
+		f.expectSubmittedAfter(searchInterval, "a-1", "c-3")
 		f.expectIssuancePaused(true)
 	}
 	f.unmigratedNumbers = nil
-	f.expectSubmittedAfter(announcementInterval)
+	f.expectSubmittedAfter(searchInterval)
 	f.expectIssuancePaused(false)
 }
 
 func TestMigrationWaitsForTheIndex(t *testing.T) {
-	f := newFixture(t, ledger.LatestRulesVersion, "a-1")
+	f := newFixture(t, "a-1")
 	f.store.AppendIssuance("a-1")
 	f.store.IndexError = storagetypes.ErrIndexIncomplete
-	f.expectSubmittedAfter(announcementInterval)
+	f.expectSubmittedAfter(searchInterval)
 	f.expectIssuancePaused(true)
 	f.store.IndexError = nil
-	f.expectSubmittedAfter(indexRetryInterval, "a-1")
+	f.expectSubmittedAfter(searchInterval, "a-1")
 }
 
 func TestMigrationSkipsADamagedBlockAndRetriesIt(t *testing.T) {
-	f := newFixture(t, ledger.LatestRulesVersion, "a-1", "b-2")
+	f := newFixture(t, "a-1", "b-2")
 	f.store.AppendIssuance("a-1")
 	f.store.AppendIssuance("b-2")
 	f.store.DamagedHeight = 1
-	f.expectSubmittedAfter(announcementInterval, "b-2")
+	f.expectSubmittedAfter(searchInterval, "b-2")
 	f.unmigratedNumbers = []string{"a-1"}
-	f.expectSubmittedAfter(announcementInterval)
+	f.expectSubmittedAfter(searchInterval)
 	// The ledger must now reject an Issue with its reason, since a retry would not help.
 	f.expectIssuancePaused(false)
 	f.store.DamagedHeight = 0
-	f.expectSubmittedAfter(migrationRetryInterval - announcementInterval)
-	f.expectSubmittedAfter(announcementInterval, "a-1")
+	f.expectSubmittedAfter(migrationRetryInterval - searchInterval)
+	f.expectSubmittedAfter(searchInterval, "a-1")
 }
 
 func TestOnlyAuditorsAndTheOperatorSubmitMigrations(t *testing.T) {
-	f := newFixture(t, ledger.LatestRulesVersion)
+	f := newFixture(t)
 	for client, expected := range map[session.Client]error{
 		{Role: session.RoleAuditor}:             nil,
 		{Role: session.RoleOperator}:            nil,

@@ -18,11 +18,11 @@ import (
 // archive can add blocks meanwhile.
 const migrationRetryInterval = 10 * time.Minute
 
-// indexRetryInterval is the pause while the archive is being indexed.
-const indexRetryInterval = time.Second
+// searchInterval is the least time between two searches.
+const searchInterval = time.Second
 
 var (
-	errIssuancePaused  = errors.New("issuance is paused while the ledger upgrades its rules and migrates its warrant numbers")
+	errIssuancePaused  = errors.New("issuance is paused while the ledger migrates its warrant numbers")
 	errMigrationDenied = errors.New("a MigrateWarrants request needs the certificate of an auditor or of the ledger's operator")
 )
 
@@ -37,12 +37,12 @@ type warrantMigrator struct {
 	// isIncomplete is set if the current pass has overlapped a copy of the history.
 	isIncomplete bool
 	// exhaustedAt is when the last pass ended if it found no number, and otherwise 0.
-	exhaustedAt clock.Instant
-	retryAt     clock.Instant
+	exhaustedAt  clock.Instant
+	nextSearchAt clock.Instant
 }
 
 func (m *warrantMigrator) isDue(now clock.Instant) bool {
-	return !m.isSearching && now >= m.retryAt && (m.exhaustedAt == 0 || now.Sub(m.exhaustedAt) >= migrationRetryInterval)
+	return !m.isSearching && now >= m.nextSearchAt && (m.exhaustedAt == 0 || now.Sub(m.exhaustedAt) >= migrationRetryInterval)
 }
 
 func (m *warrantMigrator) finishRange(now clock.Instant, foundCount int, isLastRange bool) {
@@ -53,14 +53,19 @@ func (m *warrantMigrator) finishRange(now clock.Instant, foundCount int, isLastR
 	case isLastRange && m.foundCount == 0 && !m.isIncomplete:
 		*m = warrantMigrator{exhaustedAt: now}
 	case isLastRange:
-		*m = warrantMigrator{}
+		*m = warrantMigrator{nextSearchAt: m.nextSearchAt}
 	}
 }
 
-// maybeMigrateWarrants submits the numbers of the next range. The next pass repeats a lost request.
-func (u *Upgrader) maybeMigrateWarrants() {
-	migrator, progress := &u.migrator, u.config.Ledger.GetWarrantMigration()
-	if !progress.HasStarted || progress.UnmigratedCount == 0 || !migrator.isDue(u.loop.Now()) {
+// Advance submits the numbers of the next range, and the next pass repeats a lost request.
+// The replica's gossip timer causes this call often enough.
+func (u *Upgrader) Advance() {
+	migrator := &u.migrator
+	if !migrator.isDue(u.loop.Now()) || u.config.Engine.NeedsUpgrade() {
+		return
+	}
+	migrator.nextSearchAt = u.loop.Now().Add(searchInterval)
+	if u.config.Ledger.GetWarrantMigration().UnmigratedCount == 0 {
 		return
 	}
 	migrator.isSearching = true
@@ -73,14 +78,14 @@ func (u *Upgrader) maybeMigrateWarrants() {
 			return
 		}
 		if isIndexing(err) {
-			migrator.isSearching, migrator.retryAt = false, u.loop.Now().Add(indexRetryInterval)
+			migrator.isSearching = false
 			return
 		}
 		if err != nil {
 			u.loop.Logger().Warn("the migration of warrant numbers could not read part of the archive", "error", err)
 		}
 		if len(numbers) > 0 {
-			u.config.Pool.SubmitPayload(message.RequestMigrateWarrants, message.EncodeWarrantNumbers(numbers))
+			u.config.SubmitPayload(message.RequestMigrateWarrants, message.EncodeWarrantNumbers(numbers))
 		}
 		migrator.finishRange(u.loop.Now(), len(numbers), isLastRange)
 		if progress := u.config.Ledger.GetWarrantMigration(); isLastRange && migrator.exhaustedAt != 0 && progress.BlocksIssuance() {
@@ -128,13 +133,13 @@ func (u *Upgrader) CheckAdmission(client session.Client, kind message.RequestKin
 	if kind == message.RequestMigrateWarrants && !client.CanSeeLedger(u.loop.ID().Ledger) {
 		return api.ErrorCode_PERMISSION_DENIED, errMigrationDenied
 	}
-	if kind == message.RequestIssue && (u.isImminent() || u.isSearchingForWarrants() && u.config.Ledger.GetWarrantMigration().BlocksIssuance()) {
+	if kind == message.RequestIssue && u.IsMigrating() && u.config.Ledger.GetWarrantMigration().BlocksIssuance() {
 		return api.ErrorCode_UNAVAILABLE, errIssuancePaused
 	}
 	return 0, nil
 }
 
-func (u *Upgrader) isSearchingForWarrants() bool {
-	progress := u.config.Ledger.GetWarrantMigration()
-	return progress.HasStarted && progress.UnmigratedCount > 0 && u.migrator.exhaustedAt == 0
+// IsMigrating reports whether the migration of warrant numbers is expected to progress without an operator.
+func (u *Upgrader) IsMigrating() bool {
+	return u.config.Ledger.GetWarrantMigration().UnmigratedCount > 0 && u.migrator.exhaustedAt == 0
 }

@@ -8,9 +8,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
-	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
-	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/label"
@@ -144,14 +142,6 @@ func runFalseChallenge(t *testing.T, name string, options Options, body func(fal
 	})
 }
 
-// version1Executor keeps a ledger at rules version 1, which replies to a Probe and knows no challenge.
-type version1Executor struct{ *ledger.Ledger }
-
-func (e version1Executor) ExecuteBlock(block ledger.BlockContext, requests []ledger.PreparedRequest, batches []ledger.PreparedBatch, output ledger.Output) {
-	block.RulesVersion = min(block.RulesVersion, 1)
-	e.Ledger.ExecuteBlock(block, requests, batches, output)
-}
-
 // stallingHost holds background work back while *isStalled is set, as a saturated disk does.
 type stallingHost struct {
 	replica.Host
@@ -209,18 +199,6 @@ func TestChallengeOfHonestLedger(t *testing.T) {
 		f.submitChallenge()
 		f.runWithoutDispute(2*time.Second, 1)
 		f.runWithoutDispute(duration, 0)
-	})
-	previousRules := DefaultOptions(1)
-	previousRules.ConfigureReplica = func(node *Node, config *replica.Config, host replica.Host) replica.Host {
-		if node.ID.Ledger == source {
-			config.NewExecutor = func(created *ledger.Ledger, _ *table.Store) execution.Executor { return version1Executor{created} }
-		}
-		return host
-	}
-	runFalseChallenge(t, "exporter_with_rules_version_1", previousRules, func(f falseChallenge) {
-		f.DropPackets(func(p *Packet) bool { return isDetectionFrame(p, source) })
-		f.submitChallenge()
-		f.runWithoutDispute(ledger.SilenceTimeout+duration, 1)
 	})
 	slowSearch, isStalled := DefaultOptions(1), false
 	slowSearch.ConfigureReplica = func(node *Node, _ *replica.Config, host replica.Host) replica.Host {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/compaction"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/label"
 )
@@ -55,15 +54,4 @@ func TestCompactArchive(t *testing.T) {
 			s.expect(s.Coverage["archive.RestoredProof"] > 0, "no replica has a delivery without its proof")
 		})
 	})
-}
-
-func TestNoCompactionWhileAReplicaCanReturnToTheFirstRelease(t *testing.T) {
-	t.Parallel()
-	s := newScenarioWithRules(t, DefaultOptions(1).WithFrequentCompactions(), func(ledger.BlockContext) uint8 { return 1 })
-	for state := s.issueReceipt(issuer); s.Height(source) < compaction.GetWindowEnd(1)+200; {
-		state = s.moveReceipt(s.moveReceipt(state, source), issuer)
-	}
-	for _, node := range s.Replicas(source) {
-		s.expect(!node.store.IsCompact(1), "replica %s has compacted height 1 under rules version 1", node)
-	}
 }

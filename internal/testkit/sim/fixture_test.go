@@ -13,6 +13,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/compaction"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -45,6 +46,7 @@ func TestDataDirectoryFixtures(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			s := scenario{New(DefaultOptions(1)), t}
 			defer s.Close()
+			s.Dishonest = label.NewSet(issuer) // The monitor lacks the fixture's blocks.
 			s.verifyFixture(s.loadFixture(path))
 		})
 	}
@@ -65,6 +67,7 @@ func (s scenario) verifyFixture(disk *memfs.FS) {
 		s.expect(node.Status().Height == expected.Height && !node.Status().Recovering && node.store.SnapshotHeight() == expected.SnapshotHeight,
 			"replica %s does not match %+v", node, expected)
 	}
+	s.awaitLatestRules(s.Replicas(issuer))
 	view := s.expectStatus(issuer, expected.Receipt, message.StatusActive)
 	s.expect(view.State.Digest() == expected.Digest, "receipt %s has the state %+v", expected.Receipt, view.State)
 	store := s.Replicas(issuer)[0].store

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -144,25 +143,4 @@ func TestPartitionDisputeClears(t *testing.T) {
 		view = s.ReadReceipt(destination, state.ID)
 		s.expect(view.Confirmed && view.Label.DisputedBy.IsEmpty(), "receipt is %+v, expected it confirmed", view)
 	})
-}
-
-func TestReleasedLedgerAdoptsLatestRules(t *testing.T) {
-	t.Parallel()
-	d := newDishonestNetwork(DefaultOptions(1), label.Set{})
-	defer d.Close()
-	s := scenario{d.Simulation, t}
-	// The monitor lacks the fixture's blocks.
-	s.Dishonest = label.NewSet(issuer)
-	s.verifyFixture(s.loadFixture(filepath.Join(fixtureRoot, "format-1")))
-	version := d.ledgers[s.Replicas(issuer)[0]].RulesVersion()
-	s.expect(version == 0, "the fixture has rules version %d, expected 0", version)
-	s.RunFor(5 * time.Second)
-	s.Await(s.submitIssue(issuer, 1))
-	s.RunFor(2 * time.Second) // An idle replica syncs its last commit after 1 s.
-	for _, node := range s.Replicas(issuer) {
-		node.Kill()
-		node.Start()
-		version = d.ledgers[node].RulesVersion()
-		s.expect(version == ledger.LatestRulesVersion, "replica %s has rules version %d, expected %d", node, version, ledger.LatestRulesVersion)
-	}
 }

@@ -13,9 +13,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
-	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // rulesOverride executes blocks under another rules version than their payloads select.
@@ -80,50 +78,4 @@ func TestUnknownRulesVersionInBlockNeedsUpgrade(t *testing.T) {
 	node.store.AppendCommit(block.Height, int64(block.Time), certified.AppendTo(nil), nil, nil)
 	s.expect(node.store.SyncIdle() == nil, "the log did not sync")
 	s.expectUpgradeErrorAtRestart(node, "block")
-}
-
-func (s scenario) expectIssueReason(expected message.Reason, numbers ...string) {
-	request := message.Request{Kind: message.RequestIssue, Ledger: issuer}
-	for _, number := range numbers {
-		request.Warrants = append(request.Warrants, message.Warrant{Number: number, Kind: "copper/A", Quantity: 1, Owner: Owner(0)})
-	}
-	actual := s.Await(s.Client.Submit(request, nil)).Event.Reason
-	s.expect(actual == expected, "issuing %q gave the reason %q, expected %q", numbers[0], actual, expected)
-}
-
-func TestUpgradeMigratesWarrantNumbers(t *testing.T) {
-	t.Parallel()
-	for name, retentionBytes := range map[string]int64{"whole_archive": 0, "pruned_archive": 32 << 10} {
-		t.Run(name, func(t *testing.T) {
-			options, upgradeAt := DefaultOptions(1).WithFrequentSnapshots(), receipt.Never
-			options.Storage.RetentionBytes = retentionBytes
-			s := newScenarioWithRules(t, options, func(block ledger.BlockContext) uint8 {
-				if block.Time < upgradeAt {
-					return 1
-				}
-				return block.RulesVersion
-			})
-			var numbers []string
-			for range 20 {
-				for range 200 {
-					numbers = append(numbers, fmt.Sprint("w-", len(numbers)))
-				}
-				s.expectIssueReason(message.ReasonNone, numbers[len(numbers)-200:]...)
-				s.RunFor(4 * time.Second)
-			}
-			upgradeAt = s.Now()
-			s.RunFor(10 * time.Second)
-			if retentionBytes > 0 {
-				s.expectIssueReason(message.ReasonWarrantsNotMigrated, "W-0")
-				s.Await(s.Client.Submit(message.Request{Kind: message.RequestMigrateWarrants, Ledger: issuer, Payload: message.EncodeWarrantNumbers(numbers)}, nil))
-			}
-			s.expectIssueReason(message.ReasonNone, "new")
-			s.RunFor(5 * time.Second)
-			ApplyToNodes(s.Replicas(issuer), (*Node).Kill)
-			ApplyToNodes(s.Replicas(issuer), (*Node).Start)
-			s.expectIssueReason(message.ReasonWarrantIssued, "W-0", "w-0", "W-1 ", "W-\u200b3999", "NEW")
-			err := s.Finish()
-			s.expect(err == nil, "%v", err)
-		})
-	}
 }

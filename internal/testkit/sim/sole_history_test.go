@@ -6,9 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/compaction"
 	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // restartWithoutFiles removes the node's files whose names end in suffix.
@@ -79,45 +78,42 @@ func TestArchiveReplacesLostSnapshots(t *testing.T) {
 	}
 }
 
-// createUpgradedHistory compacts blocks of the source under rules version 2, and then under the latest.
+// createUpgradedHistory compacts the issuer's blocks of rules version 2, and then those of the latest.
 func createUpgradedHistory(t *testing.T) scenario {
-	upgradeAt := receipt.Never
-	s := newScenarioWithRules(t, DefaultOptions(1).WithFrequentCompactions(), func(block ledger.BlockContext) uint8 {
-		if block.Time < upgradeAt {
-			return 2
-		}
-		return block.RulesVersion
-	})
-	s.issueToSource()
-	for range 2 {
-		s.compactHistory(source)
+	r := newEarlierRelease(t, DefaultOptions(1).WithFrequentCompactions(), 2)
+	r.commitBlocks(r.stores, 2*int(compaction.GetWindowEnd(1))+10, 1)
+	r.closeStores()
+	s := r.scenario
+	ApplyToNodes(s.Replicas(issuer), (*Node).Start)
+	s.awaitLatestRules(s.Replicas(issuer))
+	for s.Height(issuer) < 4*compaction.GetWindowEnd(1) {
+		s.moveReceipt(s.issueToSource(), issuer)
 	}
-	upgradeAt = s.Now()
-	s.compactHistory(source)
 	s.RunFor(15 * time.Second)
+	s.expect(s.Replicas(issuer)[0].store.IsCompact(3*compaction.GetWindowEnd(1)), "the upgrade block is not compacted")
 	return s
 }
 
 func TestHistoryOfEarlierRulesIsCopiedFromOneReplica(t *testing.T) {
 	for _, replacesKeys := range []bool{false, true} {
 		s := createUpgradedHistory(t)
-		nodes := s.Replicas(source)[1:]
+		nodes := s.Replicas(issuer)[1:]
 		for index := 0; replacesKeys && index < len(nodes); index++ {
 			s.expectSaved(s.Await(s.RotateKeys(nodes[index])))
 			s.RunFor(15 * time.Second)
 		}
 		s.removeArchivesAndAwaitCopy(nodes)
-		s.checkArchives(source)
-		err := s.Finish()
-		s.expect(err == nil, "%v", err)
+		s.checkArchives(issuer)
+		s.AwaitReplicas()
+		s.expect(s.Err() == nil, "%v", s.Err())
 	}
 }
 
 func TestUnattestedHistoryIsCopiedFromOneReplica(t *testing.T) {
 	knownbug.ExpectFailure(t, "starts at height [0-9]+, expected 1", func(t *testing.T) {
 		s := createUpgradedHistory(t)
-		s.restartWithoutFiles(s.Replicas(source)[:1], "ATTESTATIONS")
-		s.removeArchivesAndAwaitCopy(s.Replicas(source)[1:])
+		s.restartWithoutFiles(s.Replicas(issuer)[:1], "ATTESTATIONS")
+		s.removeArchivesAndAwaitCopy(s.Replicas(issuer)[1:])
 		s.expect(s.Err() == nil, "%v", s.Err())
 	})
 }
