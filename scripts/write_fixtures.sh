@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Writes the fixtures of a release, which every later version must open. It needs jq.
+# Writes the fixtures of a release, which every later version must open. It needs jq and xz.
 # Usage: scripts/write_fixtures.sh NAME [TESSERA_BINARY]
 # The binary defaults to a build of this checkout.
 set -euo pipefail
@@ -9,9 +9,10 @@ work_directory=$(mktemp -d)
 binary=$work_directory/tessera
 if (($# > 1)); then cp "$2" "$binary"; fi
 cd "$(dirname "$0")/.."
-output_directory=$PWD/internal/testkit/e2e/testdata/releases/$name
+repository=$PWD
+output_directory=$repository/internal/testkit/e2e/testdata/releases/$name
 run_tessera() { "$binary" --dir "$work_directory/profile" "$@"; }
-trap 'run_tessera devnet down >/dev/null 2>&1 || true; rm -rf "$work_directory"' EXIT
+trap 'for profile in profile killed; do "$binary" --dir "$work_directory/$profile" devnet down >/dev/null 2>&1 || true; done; rm -rf "$work_directory"' EXIT
 
 # Only the simulator's thresholds give a small directory a snapshot and closed segments.
 # It fails if NAME exists, so that no fixture is replaced.
@@ -63,3 +64,10 @@ mkdir -p "$(dirname "$output_directory")"
 mkdir "$output_directory"
 tar -czf "$output_directory/profile.tar.gz" .
 cp ../answers.jsonl "$output_directory/"
+
+export TESSERA_DIR=$work_directory/killed
+"$binary" devnet up --ledgers 3 --detach
+"$binary" policy set --ledger 2 --require-confirmed=false
+"$repository/scripts/kill_under_load.sh" "$binary" 400 300 0
+rm -r "$TESSERA_DIR"/{auditors,replicas/*/{pid,output.log}}
+tar -cJf "$repository/internal/testkit/e2e/testdata/killed_networks/$name.tar.xz" -C "$TESSERA_DIR" .

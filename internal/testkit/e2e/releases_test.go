@@ -63,7 +63,7 @@ func TestReleasedNetworks(t *testing.T) {
 // startReleasedNetwork moves the replicas to free ports, and restores one from the stored backup.
 func startReleasedNetwork(t *testing.T, archivePath string) profile {
 	user := newProfile(t)
-	if output, err := exec.Command("tar", "-xzf", archivePath, "-C", user.directory).CombinedOutput(); err != nil {
+	if output, err := exec.Command("tar", "-xf", archivePath, "-C", user.directory).CombinedOutput(); err != nil {
 		t.Fatalf("extract %s: %v\n%s", archivePath, err, output)
 	}
 	backup, err := os.Stat(user.joinPath("backup"))
