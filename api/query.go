@@ -24,7 +24,7 @@ const (
 	// QueryHoldings takes a HoldingsQuery and returns a HoldingsResult.
 	QueryHoldings = "holdings"
 	// QueryCancel has the tag of an entry that the client has abandoned, and no response of its own. Its body is
-	// the order ID of a Watch, or empty for a Query. It is a query kind, because older replicas reject those harmlessly.
+	// the order ID of a Watch, or empty for a Query.
 	QueryCancel = "cancel"
 )
 
@@ -83,9 +83,6 @@ type FeedQuery struct {
 	OwnerAccess
 	FromHeight uint64 `json:"from_height"`
 	ToHeight   uint64 `json:"to_height"`
-	// LastReason is the highest message.Reason that the client can decode. An event with a higher
-	// one gets the closest reason of rules version 1, so that it does not block the feed.
-	LastReason uint8 `json:"last_reason,omitempty"`
 }
 
 // EventsResult is one page of events in ledger order. Honest replicas with the
@@ -105,7 +102,7 @@ type ArchivedEvent struct {
 	Time   receipt.Timestamp `json:"time"`
 	Event  []byte            `json:"event"`
 	// IsForeign marks a feed's rejection of an order whose signature by the owner the ledger has not
-	// checked. A client must omit it, but count it in a cursor, as earlier releases do.
+	// checked. A client must omit it, but count it in a cursor.
 	IsForeign bool `json:"foreign,omitempty"`
 }
 

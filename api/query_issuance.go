@@ -12,7 +12,7 @@ const QueryWarrantMigration = "warrant_migration"
 // WarrantMigration is the progress of normalizing the warrant numbers that a ledger
 // issued before rules version 2.
 type WarrantMigration struct {
-	// HasStarted is set once the ledger has adopted rules version 2.
+	// HasStarted is always set.
 	HasStarted bool `json:"started"`
 	// IsRunning is set while the replica expects progress without the operator.
 	IsRunning bool `json:"running"`

@@ -27,9 +27,9 @@ type StatusResult struct {
 	BlockTime       receipt.Timestamp `json:"block_time"`
 	ManifestVersion uint64            `json:"manifest_version"`
 	KeyEpoch        uint32            `json:"key_epoch"`
-	// BinaryVersion and RulesVersion, the execution rules in effect, are absent from older replicas' answers.
-	BinaryVersion string `json:"binary_version,omitempty"`
-	RulesVersion  *uint8 `json:"rules_version,omitempty"`
+	BinaryVersion   string            `json:"binary_version,omitempty"`
+	// RulesVersion is that of the execution rules in effect.
+	RulesVersion *uint8 `json:"rules_version,omitempty"`
 	// SheddingCause is why the replica admits no new orders, or empty.
 	SheddingCause string `json:"shedding_cause,omitempty"`
 	// OversizedIssuers have used up their memory quota, so the replica drops their deliveries.

@@ -16,7 +16,7 @@ type Suspects struct {
 type SuspectsResult struct {
 	Suspects
 	// OpenedHeights has, by exporter, the height that opened its oldest overdue challenge. It tells
-	// a later dispute from one that continues. Earlier releases omit it.
+	// a later dispute from one that continues.
 	OpenedHeights map[label.LedgerID]uint64 `json:"opened_heights,omitempty"`
 	// Answered has, by exporter, its last challenge that was answered while overdue, from rules version 3 on.
 	Answered map[label.LedgerID]AnsweredChallenge `json:"answered,omitempty"`

@@ -14,7 +14,6 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -231,7 +230,7 @@ func (c *Client) readLedgerFeed(ctx context.Context, owner Owner, ledger label.L
 
 // readFeedRange returns the first page of owner's events after seenHeight, up to and including height.
 func (c *Client) readFeedRange(ctx context.Context, owner Owner, ledger label.LedgerID, seenHeight, height uint64) (FeedPage, error) {
-	query := api.FeedQuery{OwnerAccess: c.proveAccess(owner, ledger), FromHeight: seenHeight + 1, ToHeight: height, LastReason: uint8(message.LastReason)}
+	query := api.FeedQuery{OwnerAccess: c.proveAccess(owner, ledger), FromHeight: seenHeight + 1, ToHeight: height}
 	answer, err := c.QueryMatching(ctx, ledger, api.QueryFeed, encodeQuery(query))
 	if err != nil {
 		return FeedPage{}, err

@@ -10,9 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tevora-clearing/tessera/client"
-	"github.com/tevora-clearing/tessera/internal/clients/display"
-	"github.com/tevora-clearing/tessera/internal/clients/health"
-	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/internal/common/durable"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/label"
@@ -81,44 +78,15 @@ func newManifestKeyCommands(env *environment) []*cobra.Command {
 	}
 }
 
-// setKeyChangeAction makes command apply change to the profile's manifest, if every ledger can adopt the result.
+// setKeyChangeAction makes command apply change to the profile's manifest.
 func (env *environment) setKeyChangeAction(command *cobra.Command,
 	change func(ctx context.Context, s *session, manifest *proof.Manifest, arguments []string) error,
 ) *cobra.Command {
-	skippedNames := command.Flags().StringArray("skip-ledger", nil, "continue although this ledger is down or not upgraded; may be repeated")
+	command.Flags().StringArray("skip-ledger", nil, "")
+	_ = command.Flags().MarkDeprecated("skip-ledger", "the command needs no ledger") // The flag exists.
 	return env.setSessionAction(command, defaultListTimeout, func(ctx context.Context, s *session, arguments []string) error {
-		skipped, err := s.parseLedgers(*skippedNames)
-		if err != nil {
-			return err
-		}
-		unsupported := s.listLedgersWithoutKeyChanges(ctx, s.client.Keyring().RemainingLedgers().Subtract(label.NewSet(skipped...)))
-		if !unsupported.IsEmpty() {
-			return fmt.Errorf("no quorum with rules version %d answers at %s; a ledger adopts no later manifest until it is upgraded, so upgrade it first or pass --skip-ledger",
-				keyChangeRulesVersion, display.DescribeLedgers(s.client.Manifest(), unsupported))
-		}
 		return env.updateManifest(func(manifest *proof.Manifest) error { return change(ctx, s, manifest, arguments) })
 	})
-}
-
-// keyChangeRulesVersion is the first version of the execution rules that adopts a manifest with key changes.
-const keyChangeRulesVersion = 2
-
-func (s *session) listLedgersWithoutKeyChanges(ctx context.Context, ledgers label.Set) (unsupported label.Set) {
-	upgradedCounts, _ := incident.CallLedgers(ledgers, func(ledger label.LedgerID) (count int, _ error) {
-		for _, replica := range health.CollectReplicas(ctx, s.client, ledger) {
-			// A ledger's first block selects the latest rules.
-			if replica.RulesVersion != nil && (*replica.RulesVersion >= keyChangeRulesVersion || replica.Height == 0) {
-				count++
-			}
-		}
-		return count, nil
-	})
-	for ledger := range ledgers.All() {
-		if upgradedCounts[ledger] < proof.QuorumSize {
-			unsupported.Add(ledger)
-		}
-	}
-	return unsupported
 }
 
 func replaceOperatorKey(_ context.Context, s *session, manifest *proof.Manifest, paths []string) error {

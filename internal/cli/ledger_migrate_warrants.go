@@ -101,8 +101,6 @@ func waitForMigration(ctx context.Context, s *session, ledger label.LedgerID) (a
 		switch {
 		case err != nil:
 			return migration, err
-		case !migration.IsRunning && !migration.HasStarted:
-			return migration, fmt.Errorf("ledger %d has not adopted rules version 2; upgrade all its replicas first", ledger)
 		case !migration.IsRunning:
 			return migration, nil
 		}

@@ -87,14 +87,12 @@ func writeHealthTable(output io.Writer, manifest *proof.Manifest, ledgers []heal
 	writeTable(output, []string{"LEDGER", "OPERATOR", "READY", "HEIGHT", "OPEN ORDERS", "STUCK", "ENDORSE", "REQUIRE CONFIRMED", "BINARY", "RULES"}, rows)
 }
 
-// listVersions returns the distinct versions of the reachable replicas. Older binaries report none.
+// listVersions returns the distinct versions of the reachable replicas.
 func listVersions(ledger *health.Ledger, getVersion func(health.Replica) string) string {
 	var versions []string
 	for _, replica := range ledger.Replicas {
 		if replica.RulesVersion != nil {
 			versions = append(versions, getVersion(replica))
-		} else if replica.Reachable {
-			versions = append(versions, "unknown")
 		}
 	}
 	slices.Sort(versions)

@@ -44,11 +44,10 @@ func New(loop *eventloop.Loop, checkStorage func() error, frameKind byte) *Guard
 	return g
 }
 
-// HandleAnnouncement records the shortage of the replica at index from. body is its free space, which earlier releases omit.
+// HandleAnnouncement records the shortage of the replica at index from. body is its free space.
 func (g *Guard) HandleAnnouncement(from uint8, body []byte) {
-	g.shortUntil[from], g.freeBytes[from] = g.loop.Now().Add(announcementLifetime), unlimitedBytes
-	if len(body) >= 8 {
-		g.freeBytes[from] = int64(binary.BigEndian.Uint64(body))
+	if len(body) == 8 {
+		g.shortUntil[from], g.freeBytes[from] = g.loop.Now().Add(announcementLifetime), int64(binary.BigEndian.Uint64(body))
 	}
 }
 

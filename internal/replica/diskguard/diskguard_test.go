@@ -28,7 +28,7 @@ func TestLedgerIsOverloadedOnlyWhileTwoReplicasAreShort(t *testing.T) {
 		guard := New(host.Loop, func() error { return testCase.shortage }, 0)
 		guard.Advance()
 		for _, index := range testCase.shortPeers {
-			guard.HandleAnnouncement(index, nil)
+			guard.HandleAnnouncement(index, binary.BigEndian.AppendUint64(nil, unlimitedBytes))
 		}
 		code, err := guard.CheckAdmission()
 		if !errors.Is(err, testCase.expectedError) || err != nil && code != testCase.expectedCode {

@@ -12,9 +12,8 @@ import (
 // replica's only peer there. An adoption has no timeout, and that peer may be down.
 type adoptionPolls struct {
 	nextPollTime clock.Instant
-	// direct has the first answer of each foreign replica, and relayed has those that this ledger's replica with the same index reports.
-	// Release 9fe2ba7 answers no replica with another index.
-	direct, relayed [label.MaxLedgers][proof.ReplicaCount]answer
+	// answers has the first answer of each foreign replica.
+	answers [label.MaxLedgers][proof.ReplicaCount]answer
 }
 
 // answer has the highest height of this ledger that a foreign replica knows of, with or without its certificate.
@@ -29,20 +28,20 @@ func (a answer) isWithin(ownHeight uint64) bool { return a.isReceived && a.heigh
 // no block of this ledger above ownHeight. No timeout removes one.
 func (n *Node) ListUnansweredLedgers(ownHeight uint64) (ledgers label.Set) {
 	for ledger := range n.listOtherLedgers().All() {
-		direct, answerCount := &n.adoption.direct[ledger], 0
-		for index, relayed := range n.adoption.relayed[ledger] {
-			if direct[index].isWithin(ownHeight) || relayed.isWithin(ownHeight) {
+		answers, answerCount := &n.adoption.answers[ledger], 0
+		for _, received := range answers {
+			if received.isWithin(ownHeight) {
 				answerCount++
 			}
 		}
-		if !direct[n.id.Index].isWithin(ownHeight) && answerCount < proof.QuorumSize {
+		if !answers[n.id.Index].isWithin(ownHeight) && answerCount < proof.QuorumSize {
 			ledgers.Add(ledger)
 		}
 	}
 	return ledgers
 }
 
-// PollUnansweredLedgers asks the other replicas of ledgers and of this ledger, at most once per interval.
+// PollUnansweredLedgers asks the other replicas of ledgers, at most once per interval.
 func (n *Node) PollUnansweredLedgers(ledgers label.Set) {
 	if n.now < max(n.adoption.nextPollTime, n.pollEnd) || n.now == 0 || ledgers.IsEmpty() {
 		return
@@ -52,9 +51,8 @@ func (n *Node) PollUnansweredLedgers(ledgers label.Set) {
 		if index == n.id.Index {
 			continue
 		}
-		n.sendSummary(n.peers[index], true, nil)
 		for ledger := range ledgers.All() {
-			if !n.adoption.direct[ledger][index].isReceived {
+			if !n.adoption.answers[ledger][index].isReceived {
 				n.sendSummary(&peer{id: proof.ReplicaID{Ledger: ledger, Index: index}, acknowledged: n.version}, true, nil)
 			}
 		}
@@ -68,7 +66,7 @@ func (n *Node) handleAdoptionMessage(from proof.ReplicaID, encoded []byte) error
 	case err != nil || int(from.Ledger) >= len(n.chains):
 	case received.isPoll:
 		n.sendSummary(&peer{id: from, version: received.version, hasAnswered: true}, false, nil)
-	case n.isAnswer(received) && !n.adoption.direct[from.Ledger][from.Index].isReceived:
+	case n.isAnswer(received) && !n.adoption.answers[from.Ledger][from.Index].isReceived:
 		n.recordAnswer(from, received)
 		if received.segment != nil {
 			err = errors.Join(n.learnKeys(received), n.handleSegment(received.segment, received.segmentEpochs))
@@ -79,15 +77,7 @@ func (n *Node) handleAdoptionMessage(from proof.ReplicaID, encoded []byte) error
 
 // recordAnswer requires isAnswer(received).
 func (n *Node) recordAnswer(from proof.ReplicaID, received *summary) {
-	if from.Ledger == n.id.Ledger {
-		for _, reported := range received.heads {
-			if int(reported.ledger) < len(n.chains) {
-				n.adoption.relayed[reported.ledger][from.Index] = answer{true, reported.height}
-			}
-		}
-		return
-	}
-	recorded := &n.adoption.direct[from.Ledger][from.Index]
+	recorded := &n.adoption.answers[from.Ledger][from.Index]
 	if recorded.isReceived {
 		return
 	}
@@ -107,12 +97,6 @@ func (n *Node) listUncertifiedHeads(peer *peer) (heads []head) {
 	if ledger := peer.id.Ledger; ledger != n.id.Ledger {
 		if height := n.host.GetReceivedHeight(ledger); height > n.host.GetHead(ledger).Header.Height {
 			heads = append(heads, head{ledger: ledger, height: height})
-		}
-		return heads
-	}
-	for ledger := range n.chains {
-		if received := n.adoption.direct[ledger][n.id.Index]; received.isReceived && peer.acknowledged == 0 {
-			heads = append(heads, head{ledger: label.LedgerID(ledger), height: received.height})
 		}
 	}
 	return heads

@@ -30,9 +30,8 @@ type summary struct {
 	manifestVersion       uint64
 	// epochs holds the sender's latest key epoch of each ledger.
 	epochs []uint64
-	// heads are those that changed since the receiver's last acknowledgement. Two kinds have no hash, and earlier releases
-	// ignore them: the receiver's own ledger, if the sender's archive lacks its latest certificate, and the
-	// answers that a replica relays to a poll from its own ledger.
+	// heads are those that changed since the receiver's last acknowledgement. One has no hash: that of the
+	// receiver's own ledger, if the sender's archive lacks its latest certificate.
 	heads []head
 	// manifest and epochChain are what the receiver's last summary lacked.
 	manifest, epochChain []byte

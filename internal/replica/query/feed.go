@@ -59,7 +59,7 @@ func (s *Service) searchFeed(store *meter, parameters *api.FeedQuery, result *ap
 	if err != nil {
 		return err
 	}
-	filter, blockCount := ownerFilter{ledger: s.loop.ID().Ledger, owner: parameters.Owner, lastReason: message.Reason(parameters.LastReason)}, 0
+	filter, blockCount := ownerFilter{ledger: s.loop.ID().Ledger, owner: parameters.Owner}, 0
 	for index, height := range heights {
 		if height > parameters.ToHeight {
 			break
@@ -116,9 +116,8 @@ func (s *Service) readFeedBlock(store *meter, height uint64) (*feedBlock, error)
 
 // ownerFilter selects the events of one block that concern an owner.
 type ownerFilter struct {
-	ledger     label.LedgerID
-	owner      receipt.PublicKey
-	lastReason message.Reason
+	ledger label.LedgerID
+	owner  receipt.PublicKey
 	// inputs holds the owner's inputs of each request in the block, because the
 	// events of a source do not name owners.
 	inputs map[receipt.OrderID][]receipt.ID
@@ -198,7 +197,7 @@ func maybeConvertRefusal(earlier [][]byte, encoded []byte) []byte {
 	return append([]byte{byte(message.EventRejected)}, encoded[1:]...)
 }
 
-// appendDispute appends the EventDisputed of a notice for the owner. Clients of every release can decode it.
+// appendDispute appends the EventDisputed of a notice for the owner.
 func (f *ownerFilter) appendDispute(selected [][]byte, encodedNotice []byte) [][]byte {
 	notice, _ := message.ParseEvent(encodedNotice) // This ledger encoded it.
 	for _, view := range notice.Receipts {
@@ -221,9 +220,6 @@ func (f *ownerFilter) matches(part *message.Event) bool {
 	case message.EventDisputed:
 		return true // appendDispute has checked the owner.
 	case message.EventRedeemed, message.EventRejected:
-		if part.Reason > f.lastReason {
-			part.Reason = part.Reason.MapToVersion1()
-		}
 		return f.namesOwner[part.ID]
 	default:
 		return slices.ContainsFunc(part.Receipts, func(view message.ReceiptView) bool { return view.State.Owner == f.owner }) ||

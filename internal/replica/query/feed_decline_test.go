@@ -38,7 +38,7 @@ func TestFeedEventsKeepTheIndexesOfEarlierReleases(t *testing.T) {
 	}
 	settled := (&message.Event{Kind: message.EventSettled, Inputs: []message.SettledInput{{OwnerPrefix: [12]byte(seller[:])}}}).AppendTo(nil)
 	refused, foreign := encodeDecision(message.EventRefused, 0), encodeDecision(message.EventRejected, 1)
-	filter := ownerFilter{owner: seller, lastReason: message.LastReason}
+	filter := ownerFilter{owner: seller}
 	filter.selectRequests(receipt.NetworkID{}, requests)
 	var result api.EventsResult
 	err := filter.appendEvents(&blockdata.Events{List: [][]byte{refused, foreign, settled}}, &result)

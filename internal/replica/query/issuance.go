@@ -15,7 +15,7 @@ func (s *Service) handleIssuance(q request) (response, error) {
 func (s *Service) handleWarrantMigration(request) (response, error) {
 	progress := s.config.Ledger.GetWarrantMigration()
 	return newJSONResponse(api.WarrantMigration{
-		HasStarted: progress.HasStarted, IsRunning: s.config.IsUpgradeRunning(),
+		HasStarted: true, IsRunning: s.config.IsUpgradeRunning(),
 		UnmigratedCount: progress.UnmigratedCount, AreGapsAccepted: progress.AreGapsAccepted,
 	}), nil
 }

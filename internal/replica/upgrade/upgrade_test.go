@@ -40,7 +40,7 @@ func (f *fixture) CommittedHeight() uint64 { return f.height }
 func (f *fixture) NeedsUpgrade() bool      { return f.needsUpgrade }
 
 func (f *fixture) GetWarrantMigration() ledger.WarrantMigration {
-	return ledger.WarrantMigration{HasStarted: true, UnmigratedCount: len(f.unmigratedNumbers)}
+	return ledger.WarrantMigration{UnmigratedCount: len(f.unmigratedNumbers)}
 }
 
 func (f *fixture) ListUnmigratedWarrants(_, _ uint64) (indexKeys []uint64, isLastRange bool) {

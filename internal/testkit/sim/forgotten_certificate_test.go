@@ -77,25 +77,6 @@ func TestRevertedImagesGetAPrunedCertificate(t *testing.T) {
 	})
 }
 
-// A replica of release 9fe2ba7 answers only the gossip of foreign replicas with its own index.
-func TestAdoptionWithStoppedReplicasOfEarlierRelease(t *testing.T) {
-	runScenario(t, DefaultOptions(1), func(s scenario) {
-		state, nodes := s.issueToSource(), s.Replicas(source)
-		s.Replicas(issuer)[0].Kill()
-		s.Replicas(destination)[1].Kill()
-		s.DropPackets(func(p *Packet) bool {
-			return len(p.Frame) > 0 && p.Frame[0] == replica.FrameDetection && p.From.ID.Ledger != p.To.ID.Ledger && p.From.ID.Index != p.To.ID.Index
-		})
-		ApplyToNodes(nodes, moveVolumes)
-		s.adoptAndStart(nodes, rebuild.AdoptionOptions{})
-		s.RunFor(10 * time.Second)
-		ApplyToNodes(nodes, func(node *Node) {
-			s.expect(!node.Status().Recovering, "replica %s has not confirmed its adoption", node)
-		})
-		s.moveReceipt(state, issuer)
-	})
-}
-
 // swapVolumes stops nodes, and exchanges their volumes with those in spare.
 func swapVolumes(nodes []*Node, spare map[*Node]volumes) {
 	ApplyToNodes(nodes, func(node *Node) { spare[node] = node.replaceVolumes(spare[node]) })

@@ -36,9 +36,6 @@ const (
 	reasonCount
 )
 
-// LastReason is the highest Reason that this version can decode.
-const LastReason = reasonCount - 1
-
 // version1ReasonCount ends the reasons that a ledger with execution rules version 1 can decode.
 const version1ReasonCount = ReasonLabelsTooLarge + 1
 
