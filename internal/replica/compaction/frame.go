@@ -1,6 +1,7 @@
 package compaction
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,7 +15,10 @@ import (
 
 // frameCodec is the first byte of a frame. The size and the checksum of the text, the
 // length-prefixed literals and the streams follow.
-const frameCodec = 3
+const frameCodec = 4
+
+// earlierFrameCodec derives every order ID as that of a header without issuers.
+const earlierFrameCodec = 3
 
 // The parts of a frame's CPU time. The input includes the caller's reading of the entries.
 const (
@@ -144,8 +148,8 @@ type frameDecoder struct {
 func (d *frameDecoder) decodeFrame(frame []byte) error {
 	reader := codec.NewReader(frame)
 	actualCodec, textBytes, expectedChecksum := reader.ReadUint8(), int(reader.ReadUint32()), reader.ReadUint64()
-	if actualCodec != frameCodec {
-		return fmt.Errorf("frame codec is %d, expected %d", actualCodec, frameCodec)
+	if actualCodec != frameCodec && actualCodec != earlierFrameCodec {
+		return fmt.Errorf("frame codec is %d, expected %d or %d", actualCodec, earlierFrameCodec, frameCodec)
 	}
 	// Each stream takes at least one byte, so the streams are the padding of the literals.
 	literalBytes := len(reader.ReadBytes())
@@ -186,6 +190,7 @@ type FrameDecoder struct {
 // DecodeInto overwrites decoded with the entries of frame. After an error, decoded is only fit for reuse.
 func (d *FrameDecoder) DecodeInto(decoded *DecodedFrame, frame []byte) error {
 	clear(decoded.text[:cap(decoded.text)]) // The encoder has verified the frame on zeroed memory.
+	d.hasher.ignoresIssuers = bytes.HasPrefix(frame, []byte{earlierFrameCodec})
 	d.decoder.text, d.decoder.appendOrderIDs = decoded.text, d.hasher.appendOrderIDs
 	err := d.decoder.decodeFrame(frame)
 	clear(decoded.Entries)

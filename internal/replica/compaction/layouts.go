@@ -1,6 +1,8 @@
 package compaction
 
 import (
+	"math/bits"
+
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -11,6 +13,8 @@ const (
 	networkBytes   = len(receipt.NetworkID{})
 	hashBytes      = len(proof.Hash{})
 	signatureBytes = len(receipt.Signature{})
+	// earlierConfirmExportKind is in the blocks of rules versions 2 and 3.
+	earlierConfirmExportKind = message.KindAnnouncement + 1
 )
 
 func (s *fieldScanner) scanOwnHeader() { s.scanCertifiedHeader((*fieldScanner).scanOpaque) }
@@ -97,8 +101,12 @@ func (s *fieldScanner) scanMessage() {
 		s.scanSignatures(s.scanOrder(true))
 	case message.KindSettle, message.KindReturn, message.KindRestore:
 		s.scanOrder(true)
-	case message.KindSettleNotice, message.KindConfirmExport:
+	case message.KindSettleNotice, message.KindConfirmExport, earlierConfirmExportKind:
 		s.scanRepliedID()
+	case message.KindForget, message.KindRecovered:
+		for range s.readCount() {
+			s.scanRepliedID()
+		}
 	case message.KindConfirm:
 		s.scanRepliedID()
 		s.scanField(classID)
@@ -120,9 +128,14 @@ func (s *fieldScanner) scanSignatures(isSingleTransfer bool) {
 
 func (s *fieldScanner) scanOrder(isPartial bool) (isSingleTransfer bool) {
 	s.scanTime(operationDeadline)
-	s.skipFixed(fixedHeaderBytes - wordBytes)
-	s.skipBytes() // trusted ledgers
-	s.skipBytes() // reference
+	s.skipFixed(1) // destination
+	namesIssuers := s.readByte()&issuersFlag != 0
+	s.skipFixed(1) // allow_tainted
+	s.skipBytes()  // trusted ledgers
+	s.skipBytes()  // reference
+	if namesIssuers {
+		s.scanIssuers()
+	}
 	itemCount := s.readCount()
 	for range itemCount {
 		isSingleTransfer = s.scanItem(isPartial) == receipt.Transfer && itemCount == 1
@@ -142,6 +155,17 @@ func (s *fieldScanner) scanOrder(isPartial bool) (isSingleTransfer bool) {
 		s.scanItemProof(itemCount)
 	}
 	return isSingleTransfer && isWhole
+}
+
+func (s *fieldScanner) scanIssuers() {
+	issuerCount := 0
+	for range s.readCount() {
+		issuerCount += bits.OnesCount8(s.readByte())
+	}
+	for range issuerCount {
+		s.skipVarint() // input count
+	}
+	s.skipFixed(1) // routing key
 }
 
 func (s *fieldScanner) scanItemProof(itemCount int) {
@@ -235,6 +259,10 @@ func (s *fieldScanner) scanEvent() {
 	case message.EventExported:
 		s.skipFixed(1) // destination
 		s.scanVersions()
+	case message.EventRegistered:
+		s.skipFixed(1) // destination
+		s.skipBytes()  // issuers
+		s.scanOpaque(hashBytes)
 	case message.EventEndorsed:
 		s.skipBytes() // endorsed ledgers
 		s.skipBytes() // confirming ledgers

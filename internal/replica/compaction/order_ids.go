@@ -1,6 +1,7 @@
 package compaction
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
@@ -14,6 +15,8 @@ const (
 	keyBytes = len(receipt.PublicKey{})
 	// fixedHeaderBytes has the deadline, destination, mode and allow_tainted of an order.
 	fixedHeaderBytes = wordBytes + 3
+	// modeOffset locates the byte with issuersFlag, which marks a header that ends with its issuers and routing key.
+	modeOffset, issuersFlag = wordBytes + 1, 0x80
 	// itemPrefixBytes has the type, input count and new owner of a transfer.
 	itemPrefixBytes = 2 + keyBytes
 	// stateSuffixBytes has the owner, controller and origin of a state.
@@ -24,7 +27,10 @@ const (
 
 // orderHasher derives the order IDs that a frame omits. It hashes the encoded orders without
 // validating them, so a stored frame does not depend on what a later release accepts.
-type orderHasher struct{ states, items, headers hashInputs }
+type orderHasher struct {
+	states, items, headers hashInputs
+	ignoresIssuers         bool
+}
 
 // hashInputs holds inputs that have the same domain tag, and reuses their memory.
 type hashInputs struct {
@@ -50,14 +56,21 @@ func (h *hashInputs) computeDigests(tag string) [][hashBytes]byte {
 }
 
 // encodedTransfer has the parts of an order with one transfer. It has either an input or its state.
-type encodedTransfer struct{ header, itemPrefix, input, state []byte }
+type encodedTransfer struct {
+	header, itemPrefix, input, state []byte
+	namesIssuers                     bool
+}
 
 // split accepts any bytes, since a record may only resemble a transfer.
-func (t *encodedTransfer) split(order []byte, hasState bool) {
+func (t *encodedTransfer) split(order []byte, hasState, ignoresIssuers bool) {
+	t.namesIssuers = !ignoresIssuers && len(order) > modeOffset && order[modeOffset]&issuersFlag != 0
 	reader := codec.NewReader(order)
 	reader.ReadFixed(fixedHeaderBytes)
 	reader.ReadBytes() // trusted ledgers
 	reader.ReadBytes() // reference
+	if t.namesIssuers {
+		reader.ReadFixed(countMembers(reader.ReadBytes()) + 1) // A single transfer has an input count of 1 for each issuer.
+	}
 	t.header = reader.SliceFrom(0)
 	reader.ReadUint8() // item count
 	t.itemPrefix = reader.ReadFixed(itemPrefixBytes)
@@ -67,11 +80,27 @@ func (t *encodedTransfer) split(order []byte, hasState bool) {
 	}
 }
 
+// countMembers takes the bytes of an encoded label.Set.
+func countMembers(bitmap []byte) (count int) {
+	for _, members := range bitmap {
+		count += bits.OnesCount8(members)
+	}
+	return count
+}
+
 // appendOrderIDs implements operationOrderIDs. The text starts with the network ID.
 func (h *orderHasher) appendOrderIDs(text []byte, transfers []transferRecord) []byte {
 	text = codec.AppendCount(text, len(transfers)*orderIDBytes)
 	for batch := range slices.Chunk(transfers, hashedTransferCount) {
-		for index, digest := range h.hashOrders(text, batch) {
+		var storage [hashedTransferCount]encodedTransfer
+		parts := storage[:len(batch)]
+		for index, located := range batch {
+			parts[index].split(text[located.start:located.end], located.hasState, h.ignoresIssuers)
+		}
+		for index, digest := range h.hashOrders(text[:networkBytes], parts) {
+			if header := parts[index].header; parts[index].namesIssuers && len(header) > 0 {
+				digest[0] = header[len(header)-1] // the routing key
+			}
 			deadline := text[batch[index].start:][:originOffset]
 			text = append(append(text, deadline...), digest[:orderIDBytes-originOffset]...)
 		}
@@ -79,11 +108,8 @@ func (h *orderHasher) appendOrderIDs(text []byte, transfers []transferRecord) []
 	return text
 }
 
-func (h *orderHasher) hashOrders(text []byte, batch []transferRecord) [][hashBytes]byte {
-	var storage [hashedTransferCount]encodedTransfer
-	transfers := storage[:len(batch)]
-	for index, located := range batch {
-		transfers[index].split(text[located.start:located.end], located.hasState)
+func (h *orderHasher) hashOrders(network []byte, transfers []encodedTransfer) [][hashBytes]byte {
+	for index := range transfers {
 		if transfers[index].state != nil {
 			h.states.finishInput(append(h.states.startInput(preimage.StateTag), transfers[index].state...))
 		}
@@ -100,8 +126,12 @@ func (h *orderHasher) hashOrders(text []byte, batch []transferRecord) [][hashByt
 		h.items.finishInput(item)
 	}
 	for index, root := range h.items.computeDigests(preimage.ItemTag) {
-		header := append(append(h.headers.startInput(preimage.OrderTag), text[:networkBytes]...), transfers[index].header...)
+		tag := preimage.EarlierOrderTag
+		if transfers[index].namesIssuers {
+			tag = preimage.OrderTag
+		}
+		header := append(append(h.headers.startInput(tag), network...), transfers[index].header...)
 		h.headers.finishInput(preimage.AppendOrderSuffix(header, 1, &root))
 	}
-	return h.headers.computeDigests(preimage.OrderTag)
+	return h.headers.computeDigests(preimage.OrderTag) // Both tags start with the same byte.
 }

@@ -114,7 +114,7 @@ func (l *Ledger) extractUsablePayload(forwarded *preparedMessage) []byte {
 	if l.rulesVersion >= rulesVersion3 && dependsOnManifest && l.hasForwardQuota(forwarded.Author, len(payload)) {
 		return payload
 	}
-	if _, err := accusation.VerifyAndDescribe(proof.NewKeyring(l.manifest, l.verifier)); err != nil {
+	if l.verifyAccusation(accusation) != nil {
 		return nil
 	}
 	return payload

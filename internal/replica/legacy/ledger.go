@@ -102,12 +102,19 @@ func (l *Ledger) ExecuteBlock(block Block, output Output) (ownerKeys []uint64) {
 	l.block, l.output, l.ownerKeys = block, output, nil
 	l.workBytes = 0
 	l.block.Unresponsive = block.Unresponsive.Union(l.retired)
-	l.maybeRaiseRulesVersion(block.RulesVersion)
+	l.maybeRaiseRulesVersion(min(block.RulesVersion, rulesVersion3))
 	l.advanceChannelClock(l.id, block.Time)
 	l.maybeApplyOwnRetirement(requests)
 	messageCount := l.applyBatches(batches)
 	l.applyRequests(requests)
+	isUpgrade := block.RulesVersion >= UpgradeRulesVersion
+	if isUpgrade {
+		l.beginUpgrade()
+	}
 	l.fireTimers(messageCount + len(requests))
+	if isUpgrade {
+		l.finishUpgrade()
+	}
 	l.requestDecisions.flushGroups()
 	l.orderDecisions.flushGroups()
 	l.flushChannels()

@@ -44,8 +44,9 @@ type recordedBlock struct {
 	IsReverted bool
 }
 
-// TestRecordedBlocks executes the blocks of the scripts and random schedules of each released
-// version. Their messages, events and write digests, which cover the order of writes, must not change.
+// TestRecordedBlocks executes the blocks of the scripts and random schedules of each released version, and in
+// release-5-extended those of retirements, budgets, challenges, and malformed or later messages.
+// Their messages, events and write digests, which cover the order of writes, must not change.
 func TestRecordedBlocks(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(recordingRoot, "*"))
 	if len(paths) == 0 {
@@ -65,10 +66,16 @@ func TestRecordedBlocks(t *testing.T) {
 
 func TestRecordedBlocksCatchPlantedBug(t *testing.T) {
 	const settingWrite = "l.settings.Put([]byte{settingFaulty}, l.faulty.AppendTo(nil))"
-	planted.Run(t, []planted.Bug{{
-		Name: "reordered_writes", File: "faults.go", Old: settingWrite, New: "defer " + settingWrite,
-		TestArguments: []string{".", "-run", "TestRecordedBlocks$"}, ExpectedOutput: "result digest is",
-	}})
+	bugs := []planted.Bug{
+		{Name: "reordered_writes", File: "faults.go", Old: settingWrite, New: "defer " + settingWrite},
+		{Name: "accepts_later_header", File: "internal/message/message.go", Old: "m.Order.Header.NamesIssuers()", New: "false"},
+		{Name: "accepts_reported_terms", File: "state_report.go", Old: "preimage.State.Terms != nil", New: "false"},
+		{Name: "accepts_later_evidence", File: "accusation.go", Old: "return errMalformedStatement", New: "return nil"},
+	}
+	for index := range bugs {
+		bugs[index].TestArguments, bugs[index].ExpectedOutput = []string{".", "-run", "TestRecordedBlocks$"}, "result digest is"
+	}
+	planted.Run(t, bugs)
 }
 
 func replayLedger(t *testing.T, recorded *recordedLedger) {

@@ -45,7 +45,7 @@ func (l *Ledger) handleStateReport(report *preparedMessage) {
 	for offset := 0; offset < len(report.Payload); {
 		var err error
 		offset, err = preimage.State.DecodeAt(report.Payload, offset)
-		if err != nil {
+		if err != nil || preimage.State.Terms != nil {
 			return
 		}
 		if digest := preimage.State.Digest(); preimage.State.Controller == report.Author && hasKey(l.registry, digest[:]) {

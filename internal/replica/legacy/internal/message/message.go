@@ -4,6 +4,7 @@ package message
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/label"
@@ -208,6 +209,9 @@ func (m *Message) Unmarshal(encoded []byte) (encodedOrder []byte, err error) {
 	case KindSettle, KindRestore, KindTick, KindStateQuery:
 	default:
 		reader.Failf("message kind is %d, expected 1 to %d", m.Kind, kindCount-1)
+	}
+	if m.Order.Header.NamesIssuers() || slices.ContainsFunc(m.States, func(state receipt.State) bool { return state.Terms != nil }) {
+		reader.Failf("the order or a state has a format of rules version 4")
 	}
 	return encodedOrder, reader.Finish()
 }

@@ -2,6 +2,7 @@ package message
 
 import (
 	"github.com/tevora-clearing/tessera/internal/common/codec"
+	livemessage "github.com/tevora-clearing/tessera/message"
 )
 
 // Reason says why a ledger rejected a request or refused an order.
@@ -36,6 +37,9 @@ const (
 	reasonCount
 )
 
+// ReasonEarlierRelease is a reason of rules version 4, which only the upgrade block gives.
+const ReasonEarlierRelease = Reason(livemessage.ReasonEarlierRelease)
+
 // version1ReasonCount ends the reasons that a ledger with execution rules version 1 can decode.
 const version1ReasonCount = ReasonLabelsTooLarge + 1
 
@@ -50,6 +54,8 @@ func (r Reason) MapToVersion1() Reason {
 		return r
 	case r == ReasonIssuerUnresponsive:
 		return ReasonNotConfirmed
+	case r == ReasonEarlierRelease:
+		return ReasonExpired
 	}
 	return ReasonInvalidItem
 }
