@@ -80,6 +80,9 @@ func TestStatementsInvalidInThemselves(t *testing.T) {
 	unbacked.Backing, exhausted.Version = nil, math.MaxUint64
 	unsigned, incomplete := messagetest.NewMessage(message.KindExport, valid), messagetest.NewMessage(message.KindSettle, valid, messagetest.NewState(2))
 	unsigned.Signatures, incomplete.States = nil, incomplete.States[:1]
+	misnamed, foreign := messagetest.NewMessage(message.KindExport, valid), valid
+	foreign.Backing = receipt.Backing{{Issuer: messagetest.Source, Quantity: 1}}
+	misnamed.Order.SetIssuers([]receipt.State{foreign})
 	for name, test := range map[string]struct {
 		author label.LedgerID
 		sent   *message.Message
@@ -88,9 +91,10 @@ func TestStatementsInvalidInThemselves(t *testing.T) {
 		"Settle by another ledger":  {messagetest.Source, messagetest.NewMessage(message.KindSettle, valid)},
 		"Return by another ledger":  {messagetest.Source, messagetest.NewMessage(message.KindReturn, valid)},
 		"Restore by another ledger": {messagetest.Destination, messagetest.NewMessage(message.KindRestore, valid)},
-		"Decline by another ledger": {messagetest.Issuer, messagetest.NewMessage(message.KindDecline, valid)},
+		"Decline by another ledger": {messagetest.Destination, messagetest.NewMessage(message.KindDecline, valid)},
 		"empty backing":             {messagetest.Source, messagetest.NewMessage(message.KindExport, unbacked)},
 		"repeated input":            {messagetest.Source, messagetest.NewMessage(message.KindExport, valid, valid)},
+		"issuer not in the header":  {messagetest.Source, misnamed},
 		"missing signature":         {messagetest.Source, unsigned},
 		"missing state":             {messagetest.Destination, incomplete},
 		"Settle overflow":           {messagetest.Destination, messagetest.NewMessage(message.KindSettle, exhausted)},

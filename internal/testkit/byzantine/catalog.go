@@ -41,8 +41,10 @@ type LieContext struct {
 	State   receipt.State
 	// BuildOrder returns a new order of state, which has its owner's valid signature if isAuthorized.
 	BuildOrder func(destination label.LedgerID, state receipt.State, isAuthorized bool) Order
-	// SignItems returns a new confirmed-mode order of items, with the signatures of the owners of states.
-	SignItems func(destination label.LedgerID, states []receipt.State, items ...receipt.Item) Order
+	// SignOrder gives order a new deadline and reference, and the signatures of the owners of states.
+	SignOrder func(order receipt.Order, states []receipt.State) Order
+	// Retirements are those that the authority has signed, encoded.
+	Retirements map[label.LedgerID][]byte
 	// Owner owns invented states.
 	Owner receipt.PublicKey
 
@@ -84,7 +86,8 @@ var (
 	FalseConfirm       = LieKind{"false_confirm", IssuerRole, func(c *LieContext) Lie { return c.forgeNotice(message.KindConfirm) }}
 	FalseDispute       = LieKind{"false_dispute", IssuerRole, func(c *LieContext) Lie { return c.forgeNotice(message.KindDispute) }}
 	UnauthorizedNotice = LieKind{"unauthorized_notice", AnyRole, func(c *LieContext) Lie {
-		return c.forgeNotice(chooseValue(c, message.KindSettleNotice, message.KindConfirm, message.KindDispute, message.KindSettleNotice))
+		return c.forgeNotice(chooseValue(c, message.KindSettleNotice,
+			message.KindConfirm, message.KindDispute, message.KindSettleNotice, message.KindConfirmExport, message.KindForget, message.KindRecovered))
 	}}
 	WithheldStatements = LieKind{"withheld_statements", AnyRole, func(c *LieContext) Lie {
 		return Lie{Policy: &Policy{WithholdFrom: c.chooseReceivers(c.Victim), EraseLabels: chooseValue(c, false, true, false)}}
@@ -107,11 +110,11 @@ var (
 )
 
 // Catalog lists every LieKind. Simulator seeds draw from it by index.
-var Catalog = []LieKind{
+var Catalog = append([]LieKind{
 	DoubleSpend, Fork, Theft, SpendAndKeep, SettleAndReturn, InventedState, InventedCopy, VersionGap, Collusion,
 	FalseConfirm, FalseDispute, UnauthorizedNotice, WithheldStatements, EditedLabel, Disclosure, ParkedStepFlood,
 	UnknownIssuers, CompleteLabel, UnrelatedConfirms, DecoyExports, EarlyArrival, ConfirmedVariant, PartialExports, OversizedStatement,
-}
+}, CommitCatalog...)
 
 // chooseValue returns a random one of candidates, or fixed without c.Random.
 func chooseValue[T any](c *LieContext, fixed T, candidates ...T) T {
@@ -151,8 +154,22 @@ func (c *LieContext) forgeVersionGap() Lie {
 	state.Version += chooseValue[uint64](c, 2, 1, 2, 4, 1<<40)
 	forged := c.BuildOrder(c.Victim, state, true)
 	lie := c.forgeExportOf(forged)
-	lie.Messages = append(lie.Messages, ForgeNotice(message.KindConfirm, forged.ID, &state, label.NewSet(c.Victim)))
+	lie.Messages = append(lie.Messages, c.forgeConfirmations(forged)...)
 	return lie
+}
+
+// forgeConfirmations returns what an issuer sends the destination before and after it has settled the order.
+func (c *LieContext) forgeConfirmations(order Order) []Forgery {
+	receivers := label.NewSet(c.Victim)
+	return []Forgery{
+		ForgeNotice(message.KindConfirmExport, order.ID, &order.Inputs[0], receivers), ForgeNotice(message.KindConfirm, order.ID, &order.Inputs[0], receivers),
+	}
+}
+
+func (c *LieContext) signItems(destination label.LedgerID, states []receipt.State, items ...receipt.Item) Order {
+	order := receipt.Order{Header: receipt.OrderHeader{Destination: destination}, Items: items}
+	order.SetIssuers(states)
+	return c.SignOrder(order, states)
 }
 
 func (c *LieContext) forgeNotice(kind message.Kind) Lie {

@@ -1,8 +1,6 @@
 package byzantine
 
 import (
-	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -30,7 +28,7 @@ var (
 		state.Controller, state.Backing = c.Liar, receipt.Backing{{Issuer: c.Liar, Quantity: c.State.Backing.Total() + 1}}
 		forged := c.BuildOrder(c.Victim, state, true)
 		lie := c.forgeExportOf(forged)
-		lie.Messages = append(lie.Messages, ForgeNotice(message.KindConfirm, forged.ID, &state, label.NewSet(c.Victim)))
+		lie.Messages = append(lie.Messages, c.forgeConfirmations(forged)...)
 		return lie
 	}}
 )

@@ -26,7 +26,7 @@ func (c *LieContext) forgePartialExports() Lie {
 	if c.State.Backing[0].Quantity <= uint64(itemCount*receipt.MaxOutputs) {
 		return Lie{}
 	}
-	split := c.SignItems(c.Liar, []receipt.State{c.State}, buildSplit(&c.State, itemCount+1, receipt.MaxOutputs))
+	split := c.signItems(c.Liar, []receipt.State{c.State}, buildSplit(&c.State, itemCount+1, receipt.MaxOutputs))
 	states, err := receipt.ApplyOrder(split.ID, &split.Request.Order, split.Inputs)
 	if err != nil {
 		return Lie{}
@@ -35,7 +35,7 @@ func (c *LieContext) forgePartialExports() Lie {
 	for index := range items {
 		items[index] = buildSplit(&states[index], receipt.MaxOutputs, 1)
 	}
-	oversized := c.SignItems(c.Victim, states[:itemCount], items...).Request
+	oversized := c.signItems(c.Victim, states[:itemCount], items...).Request
 	selector := receipt.ItemSelector{Order: &oversized.Order}
 	var next *Lie
 	for index := range slices.Backward(items) {

@@ -119,6 +119,7 @@ func (d *dishonestLedger) forgeFlood(flood Flood, block ledger.BlockContext) (fo
 			state := InventState(d.id, flood.Issuer, owner, block.Height<<32|remaining)
 			states, request.Order.Items = append(states, state), append(request.Order.Items, receipt.NewTransfer(&state, owner))
 		}
+		request.Order.SetIssuers(states)
 		request.Signatures = []message.OwnerSignature{{Owner: owner, Signature: d.signers[0].Sign(request.Order.ComputeID(d.network))}}
 		forgeries = append(forgeries, ForgeStatement(message.KindExport, &request, states, label.NewSet(flood.Destination, flood.Issuer)))
 	}
@@ -141,15 +142,11 @@ func (d *dishonestLedger) SendMessage(to label.LedgerID, encoded []byte, urgent 
 		if policy.EraseLabels {
 			clear(sent.Labels)
 		}
-	case policy.WithholdFrom.Contains(to) && isWithheldKind(sent.Kind):
+	case policy.WithholdFrom.Contains(to) && policy.withholdsKind(sent.Kind):
 		d.withheld.Put(binary.BigEndian.AppendUint64(nil, uint64(d.withheld.Len())), append([]byte{byte(to)}, encoded...))
 		return
 	}
 	d.Output.SendMessage(to, sent.AppendTo(nil), urgent)
-}
-
-func isWithheldKind(kind message.Kind) bool {
-	return kind.IsStatement() || kind == message.KindSettleNotice || kind == message.KindConfirm || kind == message.KindConfirmExport
 }
 
 // Send implements replica.Host. A fork's victims get the batches up to the fork

@@ -32,10 +32,11 @@ func forgeLabeledStatement(kind message.Kind, request *message.Request, states [
 }
 
 // ForgeNotice returns a Confirm or Dispute of input, the first input of an
-// order, or the order's SettleNotice.
+// order, or the order's ConfirmExport, SettleNotice, Forget or Recovered.
 func ForgeNotice(kind message.Kind, orderID receipt.OrderID, input *receipt.State, to label.Set) Forgery {
 	forged := message.Message{
-		Kind: kind, OrderID: orderID, ReceiptID: input.ID, Transit: receipt.TransitDigest(input.Digest(), orderID, receipt.Position{}),
+		Kind: kind, OrderID: orderID, OrderIDs: orderID[:], ReceiptID: input.ID,
+		Transit: receipt.TransitDigest(input.Digest(), orderID, receipt.Position{}),
 	}
 	return Forgery{To: to, Encoded: forged.AppendTo(nil)}
 }

@@ -39,8 +39,10 @@ type Forgery struct {
 
 // Policy alters the messages that a dishonest ledger's honest logic sends.
 type Policy struct {
-	// WithholdFrom get no statement, except an Export to its destination, and no SettleNotice or Confirm.
+	// WithholdFrom get no message about an order and no Sealed, except an Export to its destination.
 	WithholdFrom label.Set
+	// WithheldKind, unless 0, is the only kind that WithholdFrom applies to.
+	WithheldKind message.Kind
 	// EraseLabels sends each Export with empty labels.
 	EraseLabels bool
 	// IgnoreProbes drops each ProbeReply.
@@ -128,12 +130,24 @@ func requireDecoded(subject string, err error) {
 	}
 }
 
+// withholdableKinds are the messages of the commit protocol.
+var withholdableKinds = []message.Kind{
+	message.KindExport, message.KindConfirmExport, message.KindDecline, message.KindSettle, message.KindSettleNotice, message.KindReturn,
+	message.KindRestore, message.KindConfirm, message.KindForget, message.KindRecovered, message.KindSealed,
+}
+
+func (p *Policy) withholdsKind(kind message.Kind) bool {
+	return kind == p.WithheldKind || p.WithheldKind == 0 && slices.Contains(withholdableKinds, kind)
+}
+
 func (p *Policy) appendTo(buffer []byte) []byte {
-	return codec.AppendBool(codec.AppendBool(p.WithholdFrom.AppendTo(buffer), p.EraseLabels), p.IgnoreProbes)
+	buffer = append(p.WithholdFrom.AppendTo(buffer), byte(p.WithheldKind))
+	return codec.AppendBool(codec.AppendBool(buffer, p.EraseLabels), p.IgnoreProbes)
 }
 
 func (p *Policy) decode(reader *codec.Reader) {
 	reader.Advance(p.WithholdFrom.DecodeAt(reader.Position()))
+	p.WithheldKind = message.Kind(reader.ReadUint8())
 	p.EraseLabels = reader.ReadBool()
 	p.IgnoreProbes = reader.ReadBool()
 }

@@ -17,7 +17,7 @@ import (
 func TestLieSurvivesEncodingAndCorruptingReplica(t *testing.T) {
 	expected := Lie{
 		Messages: []Forgery{{To: label.NewSet(1, 200), Encoded: []byte("forged")}}, ForkVictims: label.NewSet(70),
-		Policy: &Policy{WithholdFrom: label.NewSet(130), EraseLabels: true}, Disclose: true, Flood: Flood{65, 255, 1000},
+		Policy: &Policy{WithholdFrom: label.NewSet(130), WithheldKind: message.KindForget, EraseLabels: true}, Disclose: true, Flood: Flood{65, 255, 1000},
 	}
 	request, err := expected.BuildRequest(3)
 	if err != nil {

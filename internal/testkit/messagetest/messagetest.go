@@ -67,6 +67,8 @@ func NewMessage(kind message.Kind, states ...receipt.State) *message.Message {
 		built.Order.Items = append(built.Order.Items, receipt.NewTransfer(&state, receipt.PublicKey{8}))
 		built.Labels = append(built.Labels, label.New(Issuer))
 	}
+	built.Order.SetIssuers(states)
 	built.OrderID = built.Order.Order.ComputeID(Network)
+	built.OrderIDs = slices.Clone(built.OrderID[:])
 	return built
 }

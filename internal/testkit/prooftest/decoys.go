@@ -25,12 +25,13 @@ func NewLargeExport(state receipt.State, destination label.LedgerID, minSize int
 		completeGraph.AddEdge(label.LedgerID(edge/label.MaxLedgers), label.LedgerID(edge%label.MaxLedgers))
 	}
 	export := message.Message{Kind: message.KindExport}
-	export.Order.Header = receipt.OrderHeader{Destination: destination, Deadline: 1, Mode: receipt.ModeFast}
+	export.Order.Header = receipt.OrderHeader{Destination: destination, Deadline: 1}
 	for index := range minSize/len(completeGraph.AppendTo(nil)) + 1 {
 		export.Order.Items = append(export.Order.Items, receipt.NewTransfer(&state, state.Owner))
 		export.States, export.Labels = append(export.States, state), append(export.Labels, completeGraph)
 		state.ID[1], state.ID[2], state.ID[3], state.ID[4] = 1, byte(destination), byte(index), byte(index>>8)
 	}
+	export.Order.SetIssuers(export.States)
 	export.Signatures = []message.OwnerSignature{{Owner: state.Owner, Signature: Owner.Sign(export.Order.Order.ComputeID(Network))}}
 	return export.AppendTo(nil)
 }

@@ -27,10 +27,15 @@ type Transfer struct {
 // NewTransfer returns the statements of an order that moves state to destination.
 func NewTransfer(state receipt.State, destination label.LedgerID) Transfer {
 	order := receipt.Order{
-		Header: receipt.OrderHeader{Destination: destination, Deadline: 1, Mode: receipt.ModeFast},
+		Header: receipt.OrderHeader{Destination: destination, Deadline: 1},
 		Items:  []receipt.Item{receipt.NewTransfer(&state, state.Owner)},
 	}
-	id, states := order.ComputeID(Network), []receipt.State{state}
+	states := []receipt.State{state}
+	order.SetIssuers(states)
+	if order.AllowsFastMode() {
+		order.Header.Mode = receipt.ModeFast
+	}
+	id := order.ComputeID(Network)
 	encode := func(kind message.Kind, signature receipt.Signature) []byte {
 		return (&message.Message{
 			Kind: kind, OrderID: id, Order: receipt.PartialOrder{Order: order}, States: states, Reason: message.ReasonConflict,

@@ -51,7 +51,7 @@ func (d *dishonestNetwork) submitLieAboutOrder(kind byzantine.LieKind, earlier *
 	parameters := &byzantine.LieContext{
 		Liar: liar, Colluder: d.Dishonest.Members()[d.Dishonest.Len()-1] - liar, Victim: victim,
 		Earlier: earlier.convertForLie(), State: earlier.states[0], BuildOrder: d.drawForgedOrder, Owner: Owner(0),
-		Ledgers: d.Ledgers(), Honest: d.honest, Random: d.Random, SignItems: d.signForgedItems,
+		Ledgers: d.Ledgers(), Honest: d.honest, Random: d.Random, SignOrder: d.signForgedOrder,
 	}
 	if kind.Role == byzantine.DestinationRole {
 		parameters.State = d.computeOutput(earlier)
@@ -67,9 +67,10 @@ func (d *dishonestNetwork) drawForgedOrder(destination label.LedgerID, state rec
 	return order.convertForLie()
 }
 
-func (d *dishonestNetwork) signForgedItems(destination label.LedgerID, states []receipt.State, items ...receipt.Item) byzantine.Order {
-	order := d.createOrder(destination, states, items...)
-	order.request.Order.Header.Mode = receipt.ModeConfirmed
+func (d *dishonestNetwork) signForgedOrder(forged receipt.Order, states []receipt.State) byzantine.Order {
+	order := d.createOrder(forged.Header.Destination, states, forged.Items...)
+	forged.Header.Deadline, forged.Header.Reference = order.request.Order.Header.Deadline, order.request.Order.Header.Reference
+	order.request.Order = forged
 	return d.signOrder(order).convertForLie()
 }
 
