@@ -26,14 +26,14 @@ type TransferHasher struct {
 }
 
 type pendingTransfer struct {
-	deadline            receipt.Timestamp
+	header              receipt.OrderHeader
 	hasInput, hasOutput bool
 }
 
 // AddTransfer copies an order for which IsSingleTransfer is true. Unless it is nil, input
 // replaces the Digest of the order's input, and output gets the order's Origin.
 func (h *TransferHasher) AddTransfer(network receipt.NetworkID, order *receipt.Order, input, output *receipt.State) {
-	h.transfers = append(h.transfers, pendingTransfer{order.Header.Deadline, input != nil, output != nil})
+	h.transfers = append(h.transfers, pendingTransfer{order.Header, input != nil, output != nil})
 	if input != nil {
 		h.inputs.addInput(input.AppendTo(append(h.inputs.buffer, preimage.StateTag...)))
 	}
@@ -78,7 +78,7 @@ func (h *TransferHasher) ComputeDigests() []TransferDigests {
 	outputIndex := 0
 	for index, hash := range h.headers.computeDigests() {
 		result := &h.results[index]
-		result.OrderID = receipt.NewOrderID(h.transfers[index].deadline, hash)
+		result.OrderID = h.transfers[index].header.NewOrderID(hash)
 		h.transits.addInput(preimage.AppendPosition(preimage.AppendTransitPrefix(h.transits.buffer, result.Input[:], result.OrderID[:]), 0, 0))
 		if h.transfers[index].hasOutput {
 			wire.SetEncodedOrigin(h.outputs.inputs[outputIndex], result.OrderID.Origin())
