@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
-	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -17,7 +15,7 @@ import (
 )
 
 const (
-	pollInterval = 250 * time.Millisecond
+	pollInterval = 100 * time.Millisecond
 	// callTimeout is how long a ledger may leave one call unanswered before the run fails.
 	callTimeout = time.Minute
 	// optionalCallTimeout bounds a call whose answer the run can do without.
@@ -26,7 +24,7 @@ const (
 	lastReplicaTimeout = time.Second
 )
 
-// ClientNetwork is the Network of a client with an auditor's certificate. As a DrainNetwork or ReplicaNetwork it needs client.Config.IgnoreRetirements.
+// ClientNetwork is the Network of a client with an auditor's certificate. As a DrainNetwork it needs client.Config.IgnoreRetirements.
 type ClientNetwork struct {
 	Client *client.Client
 	// Authority may be nil for EstimateReclaims.
@@ -40,33 +38,18 @@ func (n ClientNetwork) QueryMatching(ctx context.Context, ledger label.LedgerID,
 	return n.Client.QueryMatching(ctx, ledger, kind, body)
 }
 
-// GetArchivedHeights implements Network.
-func (n ClientNetwork) GetArchivedHeights(ctx context.Context, ledger label.LedgerID) (reclaim.Heights, error) {
+// GetHeight implements Network.
+func (n ClientNetwork) GetHeight(ctx context.Context, ledger label.LedgerID) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	lastHeights, err := n.Client.GetFeedEnd(ctx, label.NewSet(ledger))
-	for ; err == nil; err = n.WaitForPoll(ctx) {
-		heights, found := QueryArchivedHeights(ctx, n, ledger, lastHeights[ledger])
-		if found {
-			return heights, nil
-		}
+	heights, err := n.Client.GetFeedEnd(ctx, label.NewSet(ledger))
+	for errors.Is(err, client.ErrUnavailable) && n.WaitForPoll(ctx) == nil {
+		heights, err = n.Client.GetFeedEnd(ctx, label.NewSet(ledger))
 	}
-	return reclaim.Heights{}, fmt.Errorf("query the archived heights: %w", err)
+	return heights[ledger], err
 }
 
-// QueryArchivedHeights starts at the second highest of the replicas' first heights. Two replicas then
-// have every block, and one liar cannot make the run skip any. It reports false unless a quorum answers.
-func QueryArchivedHeights(ctx context.Context, network DrainNetwork, ledger label.LedgerID, lastHeight uint64) (reclaim.Heights, bool) {
-	firstHeights := queryReplicas[uint64](ctx, network, ledger, reclaim.QueryFirstHeight, nil)
-	if len(firstHeights) < proof.QuorumSize {
-		return reclaim.Heights{}, false
-	}
-	slices.Sort(firstHeights)
-	return reclaim.Heights{After: max(firstHeights[len(firstHeights)-2], 1) - 1, Through: lastHeight}, true
-}
-
-// QueryReplica implements ReplicaNetwork.
-func (n ClientNetwork) QueryReplica(ctx context.Context, replica proof.ReplicaID, kind string, body []byte) ([]byte, error) {
+func (n ClientNetwork) queryReplica(ctx context.Context, replica proof.ReplicaID, kind string, body []byte) ([]byte, error) {
 	answer, err := n.Client.QueryReplica(ctx, replica, kind, body)
 	for errors.Is(err, client.ErrOverloaded) && n.WaitForPoll(ctx) == nil {
 		answer, err = n.Client.QueryReplica(ctx, replica, kind, body)
@@ -81,7 +64,7 @@ func (n ClientNetwork) QueryReplicas(ctx context.Context, ledger label.LedgerID,
 	responses := make(chan []byte, proof.ReplicaCount)
 	for index := range uint8(proof.ReplicaCount) {
 		go func() {
-			answer, _ := n.QueryReplica(ctx, proof.ReplicaID{Ledger: ledger, Index: index}, kind, body)
+			answer, _ := n.queryReplica(ctx, proof.ReplicaID{Ledger: ledger, Index: index}, kind, body)
 			responses <- answer
 		}()
 	}
@@ -94,45 +77,6 @@ func (n ClientNetwork) QueryReplicas(ctx context.Context, ledger label.LedgerID,
 		}
 	}
 	return answers
-}
-
-// VerifyRecord implements Network.
-func (n ClientNetwork) VerifyRecord(ctx context.Context, ledger label.LedgerID, record *reclaim.Record) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	body := record.EncodeProofQuery()
-	return verifyAtReplicas(
-		func(answer []byte) error { return record.VerifyProof(n.Client.Keyring(), answer) },
-		func(accept func([]byte) error) error {
-			return n.Client.Query(ctx, ledger, reclaim.QueryProof, body, accept)
-		},
-		func() [][]byte { return n.QueryReplicas(ctx, ledger, reclaim.QueryProof, body) })
-}
-
-// verifyAtReplicas reports false without an error only if f+1 replicas have sent invalid proofs.
-// queryInTurn ends after three failures, so queryAll then looks for a proof at the fourth replica.
-func verifyAtReplicas(verifyProof func([]byte) error, queryInTurn func(accept func([]byte) error) error, queryAll func() [][]byte) (bool, error) {
-	var invalidCount int
-	var revokedErr error
-	accept := func(answer []byte) error {
-		err := verifyProof(answer)
-		if err != nil {
-			invalidCount++
-		}
-		if errors.Is(err, reclaim.ErrRevokedRelay) {
-			revokedErr = reclaim.ErrRevokedRelay
-		}
-		return err
-	}
-	err := queryInTurn(accept)
-	firstCount := invalidCount // A liar answers both queries.
-	if err == nil || slices.ContainsFunc(queryAll(), func(answer []byte) bool { return accept(answer) == nil }) {
-		return true, nil
-	}
-	if max(firstCount, invalidCount-firstCount) <= proof.MaxFaultyReplicas {
-		return false, fmt.Errorf("%w: too few replicas have sent a proof (last error: %s)", client.ErrUnavailable, err.Error())
-	}
-	return false, revokedErr
 }
 
 // SubmitRequest implements Network.

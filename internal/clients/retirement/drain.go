@@ -22,8 +22,8 @@ const (
 	unverifiedDrainTime = 15 * time.Second
 )
 
-// ErrUnsafeSeal matches the errors of PrepareSeal that DrainConfig.IsForced overrides.
-var ErrUnsafeSeal = errors.New("sealing now could lose saved orders or receipts")
+// ErrUnsafeSeal matches the errors of PrepareSeal that isForced overrides.
+var ErrUnsafeSeal = errors.New("sealing now could undo fast orders or lose receipts")
 
 // DrainNetwork is a Network that also calls retired ledgers.
 type DrainNetwork interface {
@@ -37,57 +37,32 @@ type DrainNetwork interface {
 	Now() receipt.Timestamp
 }
 
-// DrainConfig describes a call of PrepareSeal.
-type DrainConfig struct {
-	Network DrainNetwork
-	// IsForced skips the drain, so that a dishonest ledger cannot prevent its own seal. It also accepts a pruned source on rules version 2.
-	IsForced bool
-	// SaveRetirement, unless nil, durably keeps the retirement once the ledger is drained. If a remaining ledger then
-	// prevents the seal, the run that retires that one must not count this one as remaining.
-	SaveRetirement func() error
-	// SaveExports durably keeps the open exports of a source on rules version 2, for Config.SavedExports. Calls can be concurrent.
-	SaveExports func(source, destination label.LedgerID, exports []reclaim.SealedExport) error
-}
-
 type drain struct {
 	*run
-	network     DrainNetwork
-	saveExports func(source, destination label.LedgerID, exports []reclaim.SealedExport) error
+	network DrainNetwork
 	// answers holds each remaining ledger's progress according to its replicas.
 	answers [label.MaxLedgers][]reclaim.Progress
 }
 
-// PrepareSeal must precede RetireLedger, since a seal discards the messages in transit. It makes each retired ledger
+// PrepareSeal should precede RetireLedger, since a seal discards the messages in transit. It makes each retired ledger
 // that still answers refuse further orders, and waits until the remaining ledgers have applied all that it has sent.
-// Then it copies the exports that a seal would delete.
-func PrepareSeal(ctx context.Context, config Config, drainConfig DrainConfig, retirement *proof.Retirement) error {
-	config.Network = drainConfig.Network
-	d := &drain{run: newRun(config, config.Keyring.RetiredLedgers().Union(label.NewSet(retirement.Declaration.Ledger))), network: drainConfig.Network}
-	d.saveExports = drainConfig.SaveExports
-	var err error
-	if drainConfig.IsForced {
-		d.network.NotifyRetiredLedger(ctx, retirement.Declaration.Ledger, retirement.AppendTo(nil))
-		err = config.Keyring.AddRetirement(retirement.AppendTo(nil))
-	} else {
-		err = d.drainLedgers(ctx, retirement)
+// isForced skips the waits, so that no ledger can prevent a seal.
+func PrepareSeal(ctx context.Context, config Config, network DrainNetwork, retirement *proof.Retirement, isForced bool) error {
+	target, encoded := retirement.Declaration.Ledger, retirement.AppendTo(nil)
+	if isForced {
+		network.NotifyRetiredLedger(ctx, target, encoded)
+		return nil
 	}
-	if err == nil && drainConfig.SaveRetirement != nil {
-		err = drainConfig.SaveRetirement()
+	d := &drain{run: newRun(config, target), network: network}
+	err := d.callLedgers(ctx, d.remaining, d.pollProgress)
+	if err == nil && d.listUnsealed(target) == d.remaining {
+		err = d.callLedgers(ctx, d.remaining, d.checkEntriesAreLocated)
 	}
-	if err != nil {
-		return err
-	}
-	// Sealed messages spread a seal to every ledger, so one failure must prevent all seals.
-	return d.callLedgers(ctx, d.remaining, d.copyOpenExports)
-}
-
-func (d *drain) drainLedgers(ctx context.Context, retirement *proof.Retirement) error {
-	err := d.callLedgers(ctx, d.remaining, d.checkExportsAreKept)
 	if err == nil {
-		err = d.Keyring.AddRetirement(retirement.AppendTo(nil))
+		err = d.Keyring.AddRetirement(encoded)
 	}
 	for ledger := range d.retired.All() {
-		if err == nil && (ledger == retirement.Declaration.Ledger || !d.listUnsealed(ledger).IsEmpty()) {
+		if err == nil && !d.listUnsealed(ledger).IsEmpty() {
 			err = d.drainLedger(ctx, ledger)
 		}
 	}
@@ -130,27 +105,22 @@ func (d *drain) listUnsealed(retired label.LedgerID) (unsealed label.Set) {
 	return unsealed
 }
 
-// checkExportsAreKept fails if, after a seal, only the profile might have the states that are OUTGOING at source.
-func (d *drain) checkExportsAreKept(ctx context.Context, source label.LedgerID) error {
-	err := d.pollProgress(ctx, source)
-	wouldDelete := func(answer reclaim.Progress) bool { return !answer.KeepsExports && len(answer.Seals) < d.retired.Len() }
-	if err != nil || countMatches(d.answers[source], wouldDelete) <= proof.MaxFaultyReplicas {
-		return err
+// checkEntriesAreLocated fails while issuer awaits reports of old states, because a seal ends those of the retired ledger.
+func (d *drain) checkEntriesAreLocated(ctx context.Context, issuer label.LedgerID) error {
+	answers := queryReplicas[reclaim.Unlocated](ctx, d.network, issuer, reclaim.QueryUnlocated, nil)
+	if countMatches(answers, func(answer reclaim.Unlocated) bool { return answer.Count > 0 }) > proof.MaxFaultyReplicas {
+		return fmt.Errorf("%w: it has receipts from before rules version 3 that no ledger has reported to it yet; repeat the command once all ledgers have upgraded", ErrUnsafeSeal)
 	}
-	heights, err := d.network.GetArchivedHeights(ctx, source)
-	if err == nil && heights.After > 0 {
-		return fmt.Errorf("%w: it has pruned its archive and is not on rules version 3; upgrade it first", ErrUnsafeSeal)
-	}
-	return err
+	return ctx.Err()
 }
 
 func (d *drain) drainLedger(ctx context.Context, ledger label.LedgerID) error {
 	retirement := d.Keyring.GetRetirement(ledger)
 	startTime, receivers, isNotified := d.network.Now(), d.listUnsealed(ledger), false
 	for pollCount := 0; ; pollCount++ {
-		replicaCount := len(d.network.QueryReplicas(ctx, ledger, reclaim.QueryFirstHeight, nil))
+		replicaCount := len(d.network.QueryReplicas(ctx, ledger, api.QueryStatus, nil))
 		if replicaCount == 0 && pollCount == 0 {
-			d.ReportProgress("Ledger %d does not answer, so its last orders need claims.", ledger)
+			d.ReportProgress("Ledger %d does not answer, so it is not drained.", ledger)
 			return ctx.Err()
 		}
 		isNotified = isNotified || d.network.NotifyRetiredLedger(ctx, ledger, retirement)
@@ -163,7 +133,7 @@ func (d *drain) drainLedger(ctx context.Context, ledger label.LedgerID) error {
 		case err != nil || receivers.IsEmpty():
 			return err
 		case elapsed > unverifiedDrainTime && d.isDrainUnverifiable(ctx, ledger, isNotified || replicaCount >= proof.QuorumSize, receivers):
-			d.ReportProgress("Ledger %d has no quorum or is proven dishonest, so its last orders need claims.", ledger)
+			d.ReportProgress("Ledger %d has no quorum or is proven dishonest, so it is not drained.", ledger)
 			return nil
 		case elapsed > drainTimeout:
 			return fmt.Errorf("%w: %s answered, but after %v has not shown that ledgers %v have applied all its messages; repeat the command once they all run",
@@ -190,7 +160,7 @@ func (d *drain) isDrainUnverifiable(ctx context.Context, ledger label.LedgerID, 
 // listDrainedReceivers returns the ledgers that have acknowledged all messages of ledger, at a time when it could settle nothing more.
 func (d *drain) listDrainedReceivers(ctx context.Context, ledger label.LedgerID) (drained label.Set) {
 	backlogs := slices.DeleteFunc(queryReplicas[api.BacklogResult](ctx, d.network, ledger, api.QueryBacklog, nil), func(backlog api.BacklogResult) bool {
-		// Before rules version 3, a ledger keeps its waiting orders after its retirement.
+		// A ledger refuses its waiting orders within a budget per block.
 		isWaiting := func(order api.OpenOrder) bool { return order.WaitsFor != api.WaitDecision }
 		return !backlog.FaultyLedgers.Contains(ledger) || slices.ContainsFunc(backlog.OpenOrders, isWaiting)
 	})

@@ -28,25 +28,14 @@ type Report struct {
 	// Holdings is sorted by owner, issuer and kind.
 	Holdings       []*Holding `json:"-"`
 	ReclaimedCount int        `json:"reclaimed"`
-	// RelayedCount counts a statement once per issuer.
-	RelayedCount int `json:"relayed"`
-	// UnreclaimedCount is the number of receipts that a retired ledger exported to a ledger outside the manifest.
-	UnreclaimedCount int `json:"unreclaimed"`
-	// Pruned holds the issuers whose archives may lack the states of stranded receipts.
-	Pruned label.Set `json:"pruned"`
-	// Deferred holds the ledgers of Config.Deferred that still have stranded receipts.
-	Deferred label.Set `json:"deferred"`
-	// ReturnedOrders and HeldOrders are the sales without a known decision, sorted. See UndecidedPolicy.
-	ReturnedOrders []receipt.OrderID `json:"returned_orders,omitempty"`
-	HeldOrders     []receipt.OrderID `json:"held_orders,omitempty"`
-	// HoldsAll means that every stranded receipt is held, because an issuer lacks an input or an unverifiable statement of one of HeldOrders.
-	HoldsAll bool `json:"holds_all,omitempty"`
-	// AwaitingClaims holds the retired ledgers of the held receipts.
-	AwaitingClaims label.Set `json:"-"`
-	// AppliedTrades holds the proven trades to retired ledgers, which all their issuers have applied. It is empty in an estimate.
-	AppliedTrades []receipt.OrderID `json:"-"`
-	// UnappliedClaims holds, in an estimate, the names of an UnappliedClaimsError.
-	UnappliedClaims []string `json:"unapplied_claims,omitempty"`
+	// Unlocated is sorted by issuer.
+	Unlocated []UnlocatedEntries `json:"unlocated,omitempty"`
+}
+
+// UnlocatedEntries are those that Issuer cannot reclaim, because it knows neither their owners nor their ledgers.
+type UnlocatedEntries struct {
+	Issuer label.LedgerID `json:"issuer"`
+	reclaim.Unlocated
 }
 
 type holdingKey struct {
@@ -55,16 +44,20 @@ type holdingKey struct {
 	kind   string
 }
 
+// reportBuilder is safe for concurrent use.
 type reportBuilder struct {
-	Report
 	mutex    sync.Mutex
+	report   Report
 	holdings map[holdingKey]*Holding
 }
 
-// addShare counts issuer's share of state as one receipt. It is safe for concurrent use.
+// addShare counts issuer's share of state as one receipt.
 func (b *reportBuilder) addShare(state *receipt.State, issuer label.LedgerID) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if b.holdings == nil {
+		b.holdings = map[holdingKey]*Holding{}
+	}
 	key := holdingKey{state.Owner, issuer, state.Kind}
 	holding := b.holdings[key]
 	if holding == nil {
@@ -73,29 +66,22 @@ func (b *reportBuilder) addShare(state *receipt.State, issuer label.LedgerID) {
 	}
 	holding.ReceiptCount++
 	holding.Quantity.Add(holding.Quantity, new(big.Int).SetUint64(reclaim.GetShare(state, issuer)))
-	b.ReclaimedCount++
+	b.report.ReclaimedCount++
 }
 
-func (r *run) buildReport() Report {
-	report := r.report.Report
-	report.Retired = r.retired
-	report.Holdings = slices.SortedFunc(maps.Values(r.report.holdings), func(a, b *Holding) int {
+func (b *reportBuilder) addUnlocated(entries UnlocatedEntries) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.report.Unlocated = append(b.report.Unlocated, entries)
+}
+
+// buildReport must follow all other calls.
+func (b *reportBuilder) buildReport(retired label.Set) Report {
+	report := b.report
+	report.Retired = retired
+	report.Holdings = slices.SortedFunc(maps.Values(b.holdings), func(a, b *Holding) int {
 		return cmp.Or(bytes.Compare(a.Owner[:], b.Owner[:]), cmp.Compare(a.Issuer, b.Issuer), cmp.Compare(a.Kind, b.Kind))
 	})
-	report.Pruned, report.ReturnedOrders, report.HeldOrders = r.listPrunedLedgers(), sortOrderIDs(report.ReturnedOrders), sortOrderIDs(report.HeldOrders)
-	for issuer := range r.remaining.All() {
-		for _, preimage := range r.scans[issuer].registry {
-			deferred := r.selectDeferred(preimage)
-			report.Deferred = report.Deferred.Union(deferred)
-			if deferred.IsEmpty() && !r.heldPreimages[preimage] {
-				report.UnreclaimedCount++
-			}
-		}
-	}
+	slices.SortFunc(report.Unlocated, func(a, b UnlocatedEntries) int { return cmp.Compare(a.Issuer, b.Issuer) })
 	return report
-}
-
-func sortOrderIDs(ids []receipt.OrderID) []receipt.OrderID {
-	slices.SortFunc(ids, func(a, b receipt.OrderID) int { return bytes.Compare(a[:], b[:]) })
-	return slices.Compact(ids)
 }

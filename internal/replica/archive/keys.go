@@ -6,7 +6,6 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
-	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
@@ -35,17 +34,8 @@ func ListIndexKeys(entry *storagetypes.Entry) []uint64 {
 	for event := range iterateEvents(entry.Events, func(message.EventKind) bool { return true }) {
 		collector.addEvent(event)
 	}
-	for _, delivery := range deliveries {
-		for _, batch := range delivery.Batches {
-			for _, encoded := range batch.Messages {
-				collector.addStatement(delivery.Sender(), encoded)
-			}
-		}
-	}
-	for _, request := range payload.Requests {
-		for _, relayed := range reclaim.ListRelayedStatements(request) {
-			collector.addStatement(relayed.Author, relayed.Message)
-		}
+	for author, encoded := range IterateMessages(deliveries, payload.Requests) {
+		collector.addStatement(author, encoded)
 	}
 	deliveries = slices.DeleteFunc(deliveries, func(delivery *proof.Delivery) bool { return !compaction.HasProof(delivery) })
 	return gossip.AppendIndexKeys(collector.keys, deliveries)

@@ -82,3 +82,14 @@ func sendResult(to session.Reply, body []byte, err error) {
 	batch := to.Session.GetResponse(len(body))
 	batch.Queries = append(batch.Queries, &api.QueryResult{Tag: to.Tag, Body: body})
 }
+
+// newArchiveResponse returns the JSON of what read finds in the archive.
+func newArchiveResponse[T any](read func() (T, error)) response {
+	return response{build: func() ([]byte, error) {
+		result, err := read()
+		if err != nil {
+			return nil, classifyArchiveError(err)
+		}
+		return json.Marshal(result)
+	}}
+}

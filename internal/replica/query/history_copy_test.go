@@ -7,7 +7,6 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
-	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
@@ -62,7 +61,6 @@ func TestMissingBlocksAreUnavailableDuringAHistoryCopy(t *testing.T) {
 		auditquery.QueryEvents:    auditquery.HeightRange{Through: 1},
 		auditquery.QueryDecisions: proof.Subject{},
 		auditquery.QueryMovePage:  challenge.MoveScan{},
-		reclaim.QueryRecords:      reclaim.RecordsQuery{Heights: reclaim.Heights{Through: 1}},
 	} {
 		t.Run(kind, func(t *testing.T) {
 			queryPartialArchive(t, kind, parameters, true, nil).ExpectError(t, api.ErrorCode_UNAVAILABLE)
@@ -78,15 +76,6 @@ func TestCopiedBlocksAreServedDuringAHistoryCopy(t *testing.T) {
 	response := queryPartialArchive(t, api.QueryHistory, api.HistoryQuery{ReceiptIDs: []receipt.ID{{}}, FromHeight: 3}, true, nil).TakeResponse()
 	if len(response.Queries) != 1 {
 		t.Errorf("response is {%v}, expected a result", response)
-	}
-}
-
-func TestFirstHeightShowsNoPruningDuringAHistoryCopy(t *testing.T) {
-	for isCopying, expected := range map[bool]string{true: "1", false: "3"} {
-		response := queryPartialArchive(t, reclaim.QueryFirstHeight, nil, isCopying, nil).TakeResponse()
-		if len(response.Queries) != 1 || string(response.Queries[0].Body) != expected {
-			t.Errorf("with isCopying = %t, response is {%v}, expected %s", isCopying, response, expected)
-		}
 	}
 }
 

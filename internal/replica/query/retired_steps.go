@@ -1,12 +1,14 @@
 package query
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/internal/common/transition"
+	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -34,11 +36,15 @@ func searchRetiredSteps(store archive.Store, network receipt.NetworkID, paramete
 		if height < firstHeight || height > parameters.Height {
 			continue
 		}
-		page, err := readRecords(store, reclaim.RecordsQuery{Heights: reclaim.Heights{After: height - 1, Through: height}, Retired: parameters.Retired})
+		payload, err := archive.ReadPayload(store, height)
 		if err != nil {
 			return nil, err
 		}
-		for _, step := range listRetiredSteps(network, page.Records) {
+		deliveries, err := payload.ParseDeliveries()
+		if err != nil {
+			return nil, err
+		}
+		for _, step := range listRetiredSteps(network, parameters.Retired, archive.IterateMessages(deliveries, payload.Requests)) {
 			if len(steps) < maxStepCount && slices.ContainsFunc(slices.Concat(step.Inputs, step.Outputs), func(id receipt.ID) bool { return isSelected[id] }) {
 				steps = append(steps, step)
 			}
@@ -47,17 +53,16 @@ func searchRetiredSteps(store archive.Store, network receipt.NetworkID, paramete
 	return steps, nil
 }
 
-// listRetiredSteps returns the valid merges and splits that records settle.
-func listRetiredSteps(network receipt.NetworkID, records []reclaim.Record) (steps []api.RetiredStep) {
+// listRetiredSteps returns the valid merges and splits that the messages of retired settle.
+func listRetiredSteps(network receipt.NetworkID, retired label.Set, messages iter.Seq2[label.LedgerID, []byte]) (steps []api.RetiredStep) {
 	var statement transition.Statement
-	for _, record := range records {
-		err := statement.Parse(network, record.Author, record.Message)
-		if err != nil || statement.Kind != message.KindSettle {
+	for author, encoded := range messages {
+		if !retired.Contains(author) || wire.PeekKind(encoded) != message.KindSettle || statement.Parse(network, author, encoded) != nil {
 			continue
 		}
 		for _, step := range statement.Steps {
 			if step.Err == nil && step.Item.Type != receipt.Transfer {
-				steps = append(steps, api.RetiredStep{Ledger: record.Author, Type: step.Item.Type.String(), Inputs: listIDs(step.States), Outputs: listIDs(step.Outputs)})
+				steps = append(steps, api.RetiredStep{Ledger: author, Type: step.Item.Type.String(), Inputs: listIDs(step.States), Outputs: listIDs(step.Outputs)})
 			}
 		}
 	}

@@ -3,7 +3,6 @@ package query
 import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
-	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/message"
 )
 
@@ -88,17 +87,6 @@ var definitions = map[string]definition{
 	auditquery.QueryObservations: {roleOperator, costArchive, decodeJSON((*Service).handleObservations)},
 	auditquery.QueryHeightBefore: {roleOperator, costArchive, decodeJSON((*Service).handleHeightBefore)},
 	auditquery.QueryEvents:       {roleOperator, costArchive, decodeJSON((*Service).handleEvents)},
-
-	reclaim.QueryFirstHeight: {roleOperator, costNone, (*Service).handleFirstHeight},
-	reclaim.QueryProgress:    {roleOperator, costState | costScan, decodeJSON((*Service).handleRetirementProgress)},
-	reclaim.QueryDigests:     {roleOperator, costState | costScan, decodeJSON((*Service).handleDigests)},
-	reclaim.QueryExports:     {roleOperator, costState | costScan, decodeJSON((*Service).handleSealedExports)},
-
-	reclaim.QueryRegistrations: {roleOperator, costState | costScan, decodeJSON((*Service).handleStrandedRegistrations)},
-
-	reclaim.QueryRecords: {roleOperator, costArchive, decodeJSON((*Service).handleRecords)},
-	reclaim.QueryStates:  {roleOperator, costArchive, decodeJSON((*Service).handleStates)},
-	reclaim.QueryProof:   {roleOperator, costArchive, decodeJSON((*Service).handleRecordProof)},
 }
 
 // getMaxBodyBytes bounds the time in which the event loop decodes a query of kind.

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
-	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -96,23 +95,12 @@ type authorityNetwork struct {
 
 // queryReplicas repeats a query to all replicas of ledger until accept takes an answer, or until timeout.
 func (a *authorityNetwork) queryReplicas(ledger label.LedgerID, kind string, body []byte, accept func(node *Node, answer []byte) bool) error {
-	return a.queryArchive(ledger, 0, kind, body, accept)
-}
-
-// queryArchive is queryReplicas, and fails once the block at height is pruned, unless that is 0.
-func (a *authorityNetwork) queryArchive(ledger label.LedgerID, height uint64, kind string, body []byte, accept func(node *Node, answer []byte) bool) error {
 	isAccepted := false
 	for !isAccepted && a.checkDeadline() == nil {
 		for _, node := range a.Replicas(ledger) {
 			a.Client.Query(node, kind, body, func(answer []byte, err error) { isAccepted = isAccepted || err == nil && accept(node, answer) })
 		}
 		a.RunUntil(authorityPollInterval, func() bool { return isAccepted })
-		if isAccepted || height == 0 {
-			continue
-		}
-		if heights, _ := a.GetArchivedHeights(context.Background(), ledger); height <= heights.After {
-			return fmt.Errorf("block %d is pruned", height)
-		}
 	}
 	return a.checkDeadline()
 }
@@ -125,10 +113,8 @@ func (a *authorityNetwork) checkDeadline() error {
 }
 
 func (a *authorityNetwork) QueryMatching(_ context.Context, ledger label.LedgerID, kind string, body []byte) (matching []byte, err error) {
-	var heights reclaim.Heights
-	_ = json.Unmarshal(body, &heights) // Only archive queries have them.
 	senders := map[string]*Node{}
-	err = a.queryArchive(ledger, min(heights.After+1, heights.Through), kind, body, func(node *Node, answer []byte) bool {
+	err = a.queryReplicas(ledger, kind, body, func(node *Node, answer []byte) bool {
 		previous := cmp.Or(senders[string(answer)], node)
 		senders[string(answer)], matching = node, answer
 		return previous != node
@@ -136,23 +122,8 @@ func (a *authorityNetwork) QueryMatching(_ context.Context, ledger label.LedgerI
 	return matching, err
 }
 
-func (a *authorityNetwork) GetArchivedHeights(ctx context.Context, ledger label.LedgerID) (reclaim.Heights, error) {
-	lastHeight := a.Height(ledger)
-	for a.options.Storage.RetentionBytes > 0 && a.checkDeadline() == nil {
-		heights, found := retirement.QueryArchivedHeights(ctx, a, ledger, lastHeight)
-		if found {
-			return heights, nil
-		}
-	}
-	return reclaim.Heights{Through: lastHeight}, a.checkDeadline()
-}
-
-// VerifyRecord expects a proof, since all remaining ledgers are honest.
-func (a *authorityNetwork) VerifyRecord(_ context.Context, ledger label.LedgerID, record *reclaim.Record) (bool, error) {
-	err := a.queryArchive(ledger, record.Height, reclaim.QueryProof, record.EncodeProofQuery(), func(_ *Node, answer []byte) bool {
-		return record.VerifyProof(a.Client.keyring, answer) == nil
-	})
-	return err == nil, err
+func (a *authorityNetwork) GetHeight(_ context.Context, ledger label.LedgerID) (uint64, error) {
+	return a.Height(ledger), a.checkDeadline()
 }
 
 func (a *authorityNetwork) SubmitRequest(_ context.Context, ledger label.LedgerID, kind message.RequestKind, payload []byte) (message.Event, error) {

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
-	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -47,11 +46,7 @@ func RunHonestRetirementSeed(seed uint64, trace io.Writer) (coverage Coverage, e
 		ApplyToNodes(d.Replicas(retired), (*Node).Kill)
 	}
 	d.Schedule(d.DrawDuration(0, faultPhase), func() { isCutOff = false })
-	report := network.retireLedger(retired, isDestroyed)
-	if !report.Pruned.IsEmpty() {
-		d.Coverage["retirement.Pruned"]++
-		network.retireLedger(retired, true)
-	}
+	network.retireLedger(retired)
 	d.RunFor(faultPhase)
 	d.WaitUntil(LivenessTimeout, func() error {
 		return errors.Join(d.checkConvergence(), soundness.CheckMetalIsLive(d.checkSafety()), d.checkOwners())
@@ -71,55 +66,21 @@ func (a *authorityNetwork) newCommand(retired label.LedgerID) (retirement.Config
 	return config, proof.NewRetirement(AuthoritySigner(), a.Manifest.Network, retired, "simulated")
 }
 
-// prepareSeal keeps the copied exports in config. Its MaxConcurrency of 1 serializes the calls of SaveExports.
 func (a *authorityNetwork) prepareSeal(config *retirement.Config, signed *proof.Retirement, isForced bool) error {
-	saveExports := func(_, _ label.LedgerID, exports []reclaim.SealedExport) error {
-		config.SavedExports = append(config.SavedExports, exports...)
-		return nil
-	}
-	return retirement.PrepareSeal(context.Background(), *config, retirement.DrainConfig{Network: a, IsForced: isForced, SaveExports: saveExports}, signed)
+	return retirement.PrepareSeal(context.Background(), *config, a, signed, isForced)
 }
 
-// retireLedger repeats the command until it ends. As an authority would, it drops the claims
-// that the command names, and returns the held orders once it has given all claims.
-func (a *authorityNetwork) retireLedger(retired label.LedgerID, hasClaims bool) (report retirement.Report) {
+// retireLedger repeats the command until it ends.
+func (a *authorityNetwork) retireLedger(retired label.LedgerID) (report retirement.Report) {
 	config, signed := a.newCommand(retired)
 	err := a.prepareSeal(&config, signed, false)
-	if hasClaims {
-		a.addClaims(&config, retired)
-	}
-	for isDone := err != nil; !isDone; {
+	for isDone := err != nil; !isDone; isDone = !errors.Is(err, errInterrupted) {
 		report, err = retirement.RetireLedger(context.Background(), config, signed)
-		unapplied, hasUnapplied := errors.AsType[*retirement.UnappliedClaimsError](err)
-		if hasUnapplied {
-			a.Coverage["retirement.UnappliedClaims"]++
-			config.ProvenTrades = slices.DeleteFunc(config.ProvenTrades, func(trade retirement.ProvenTrade) bool { return slices.Contains(unapplied.Names, trade.Name) })
-		}
-		mustReturn := hasClaims && len(report.HeldOrders) > 0
-		if mustReturn {
-			config.Undecided = retirement.UndecidedReturn
-		}
-		isDone = !hasUnapplied && !mustReturn && !errors.Is(err, errInterrupted)
 	}
 	if err != nil {
 		a.Failf("retire ledger %d: %v", retired, err)
 	}
 	return report
-}
-
-// addClaims adds a proof of each order that ledger has settled, and the file of each order of which it is a source.
-func (d *dishonestNetwork) addClaims(config *retirement.Config, ledger label.LedgerID) {
-	for _, order := range d.listSettledOrders(ledger) {
-		isSettlement := func(event message.Event) bool { return event.ID == order.id && event.Kind == message.EventSettled }
-		config.ProvenTrades = append(config.ProvenTrades, retirement.ProvenTrade{
-			Name: order.id.String(), Request: &order.request, InputStates: order.states, Time: d.chains[ledger].eventTimes[slices.IndexFunc(d.Events(ledger), isSettlement)],
-		})
-	}
-	for _, order := range d.orders {
-		if order.request.Order.Sources().Contains(ledger) {
-			config.SuppliedOrders = append(config.SuppliedOrders, retirement.SuppliedOrder{Request: &order.request, InputStates: order.states})
-		}
-	}
 }
 
 func (d *dishonestNetwork) listSettledOrders(ledger label.LedgerID) []*knownOrder {

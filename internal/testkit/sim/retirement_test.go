@@ -13,7 +13,7 @@ func TestRetirementSeeds(t *testing.T) { testSeeds(t, RunRetirementSeed, *retire
 
 func TestHonestRetirementSeeds(t *testing.T) {
 	coverage := runAndReportSeeds(t, RunHonestRetirementSeed, *retirementSeedCount).Coverage
-	for _, name := range []string{"retirement.Pruned", "retirement.AuthorityRelay", "outcome.Refused"} {
+	for _, name := range []string{"retirement.Reclaim", "outcome.Refused"} {
 		if coverage[name] == 0 && !*printsTrace {
 			t.Errorf("no seed has reached %s", name)
 		}
@@ -32,7 +32,7 @@ func TestRetirementPlantedBugs(t *testing.T) {
 			TestArguments: arguments, ExpectedOutput: "soundness violation",
 		},
 		{
-			Name: "own_states_are_not_found", File: "../../replica/query/retirement.go", Old: "events, parameters.Filter)", New: "events, nil)",
+			Name: "stranded_entries_are_not_listed", File: "../../clients/retirement/stranded.go", Old: "batch = append(batch, page.States[index].ID)", New: "_ = index",
 			TestArguments: arguments, ExpectedOutput: "live receipts hold",
 		},
 		{

@@ -46,7 +46,7 @@ func TestRetirementDrainsARunningLedger(t *testing.T) {
 			s.RunFor(time.Second)
 			ApplyToNodes(s.Replicas(source)[:killedCount], (*Node).Kill)
 			s.Schedule(5*time.Second, func() { s.isCutOff = false })
-			s.authority.retireLedger(source, false)
+			s.authority.retireLedger(source)
 			s.WaitUntil(LivenessTimeout, s.authority.checkOwners)
 			s.expect(s.Err() == nil, "the sale is undone")
 		})
