@@ -1,19 +1,18 @@
 #!/usr/bin/env bash
-# Upgrades a devnet of an earlier release under load, as docs/upgrading.md says, and checks all that the release stored.
-# It needs jq and curl. After a failure it keeps its work directory.
-# Usage: [RATE=500] [LOAD_SECONDS=120] [SCHEDULE=by_ledger|by_index] scripts/test_upgrade.sh OLD_BINARY NEW_BINARY
+# Kills a devnet of an earlier release under load, upgrades it as docs/upgrading.md says, and checks all that the release stored.
+# One ledger keeps the old binary for LATE_SECONDS. It needs Go, jq and curl. After a failure it keeps its work directory.
+# Usage: [RATE=2000] [LATE_SECONDS=120] scripts/test_upgrade.sh OLD_BINARY NEW_BINARY
 set -euo pipefail
 
 usage="usage: scripts/test_upgrade.sh OLD_BINARY NEW_BINARY"
 old_binary=$(realpath "${1:?$usage}")
 new_binary=$(realpath "${2:?$usage}")
-rate=${RATE:-500}
-load_seconds=${LOAD_SECONDS:-120}
-schedule=${SCHEDULE:-by_ledger}
+repository=$(realpath "$(dirname "$0")/..")
+rate=${RATE:-2000}
+late_seconds=${LATE_SECONDS:-120}
 wait_timeout_seconds=120
+late_ledger=2
 faulty_ledger=3
-# With SCHEDULE=by_ledger, each combination of old and new replicas runs under load for this long.
-mixed_version_seconds=2
 work_directory=$(mktemp -d)
 cd "$work_directory"
 export TESSERA_DIR=$work_directory/profile
@@ -21,6 +20,7 @@ export TESSERA_DIR=$work_directory/profile
 stop_processes() {
   local exit_code=$?
   jobs -p | xargs -r kill 2>/dev/null || true
+  wait
   "$new_binary" devnet down
   if ((exit_code == 0)); then rm -rf "$work_directory"; else echo "FAILED; see $work_directory/commands.log" >&3; fi
 }
@@ -44,20 +44,22 @@ stop_process() {
   wait_until is_stopped "$2"
 }
 get_endpoint() { curl --silent --fail "http://$(get_replica_field "$1" "$2" monitor_address)/$3"; }
-start_replica() {
-  "$new_binary" devnet up --detach
-  wait_until get_endpoint "$1" "$2" ready
+# start_ledger BINARY LEDGER sets ledger_pids[LEDGER].
+start_ledger() {
+  ledger_pids[$2]=
+  for replica in 0 1 2 3; do
+    "$1" replica start --config "profile/replicas/$2-$replica/replica.toml" 2>>"replica-$2-$replica.log" &
+    ledger_pids[$2]+=" $!"
+  done
 }
-has_latest_rules() {
-  get_endpoint "$1" 0 metrics |
-    awk '/^tessera_rules_version/ { current = $2 } /^tessera_supported_rules_version/ { latest = $2 } END { exit !(latest && current == latest) }'
-}
+stop_ledger() { for pid in ${ledger_pids[$2]}; do stop_process "$1" "$pid"; done; }
+is_ledger_ready() { for replica in 0 1 2 3; do get_endpoint "$1" $replica ready || return; done; }
 is_compacted() { [[ ! -e $1/00000000000000000001.log ]] && compgen -G "$1/archive/00000000000000000001_*.archive"; }
 
-# start_load BINARY SEED RECEIPT_COUNT SECONDS uses all ledgers but the faulty one.
-start_load() {
-  "$1" bench generate --ledgers $faulty_ledger --seed "$2" --receipts "$3" --seconds "$4" --rate "$rate" >"trace-$2.jsonl"
-  "$1" bench run --trace "trace-$2.jsonl" --history "history-$2.jsonl" --probes --json >"report-$2.json" 2>"load-$2.log" &
+# run_load BINARY SEED LEDGER_COUNT RECEIPT_COUNT SECONDS
+run_load() {
+  "$1" bench generate --ledgers "$3" --seed "$2" --receipts "$4" --seconds "$5" --rate "$rate" >"trace-$2.jsonl"
+  "$1" bench run --trace "trace-$2.jsonl" --history "history-$2.jsonl" --probes --json >"report-$2.json" 2>"load-$2.log"
 }
 check_load() {
   jq --exit-status '.failed_operations == 0' "report-$1.json"
@@ -107,35 +109,10 @@ check_answers() {
     | debug | length == 0'
 }
 
-# upgrade_replica LEDGER INDEX crashes one replica of each ledger, at another stage of its upgrade.
-upgrade_replica() {
-  if (($1 == $2)); then signal=KILL; else signal=TERM; fi
-  stop_process $signal "$(get_replica_field "$1" "$2" pid)"
-  start_replica "$1" "$2"
-}
-finish_upgrade() {
-  wait_until has_latest_rules "$1"
-  stop_process KILL "$(get_replica_field "$1" 3 pid)"
-  start_replica "$1" 3
-  "$new_binary" policy set --ledger "$1" --require-confirmed
-  "$new_binary" ledger migrate-warrants --ledger "$1"
-}
-# upgrade_by_ledger runs ledgers on the new rules beside ledgers of the old release.
-upgrade_by_ledger() {
-  for ledger in 0 1 2 3; do
-    for replica in 0 1 2 3; do
-      upgrade_replica $ledger $replica
-      sleep $mixed_version_seconds
-    done
-    if ((ledger != faulty_ledger)); then finish_upgrade $ledger; fi
-  done
-}
-# upgrade_by_index runs all ledgers with mixed releases at once, and restarts replicas without a pause.
-upgrade_by_index() {
-  for replica in 0 1 2 3; do
-    for ledger in 0 1 2 3; do upgrade_replica $ledger $replica; done
-  done
-  for ledger in 0 1 2; do finish_upgrade $ledger; done
+# expect_failure PATTERN COMMAND...
+expect_failure() {
+  if "${@:2}" >failure.log 2>&1; then return 1; fi
+  grep "$1" failure.log
 }
 
 "$old_binary" devnet up --ledgers 4 --detach
@@ -158,60 +135,71 @@ wait_until check_json '.incidents[0].committed_by | contains([0, 1, 2])' "$old_b
 "$old_binary" proof export "$moved" --output proof.json
 start_gateway "$old_binary" old-gateway.log
 post_orders >expected-orders.jsonl
-start_load "$old_binary" 1 100000 15
-wait $!
+run_load "$old_binary" 1 $faulty_ledger 100000 15
 for ledger in 0 1 2 3; do "$old_binary" replica backup --config "profile/replicas/$ledger-0/replica.toml" --output "backup-$ledger"; done
 print_answers "$old_binary" >expected.json
 report_step "the old release wrote the network, with $(find profile/data -name '*.snapshot' | wc -l) snapshots"
 
-stop_process TERM "$gateway_pid"
-start_gateway "$new_binary" new-gateway.log
-for pid in $("$new_binary" devnet status --json | jq '.auditors[].pid'); do stop_process TERM "$pid"; done
-"$new_binary" devnet up --detach
+stop_process KILL "$gateway_pid"
+"$repository/scripts/kill_under_load.sh" "$old_binary" 20000 "$rate" 5 | tail -1 | xargs -I{} echo "${SECONDS}s: killed the network; {}" >&3
+
+start_ledger "$old_binary" $late_ledger
+for ledger in 0 1 $faulty_ledger; do start_ledger "$new_binary" $ledger; done
+# This crash comes before, during or after the upgrade block.
+sleep "$((RANDOM % 3)).$((RANDOM % 10))"
+stop_ledger KILL 1
+start_ledger "$new_binary" 1
+for ledger in 0 1 $faulty_ledger; do wait_until is_ledger_ready $ledger; done
+report_step "upgraded all ledgers but one"
+expect_failure "the client is from another release" issue_copper "$old_binary" 0 W7 --timeout 3s
+expect_failure "the replica runs an earlier release" issue_copper "$new_binary" $late_ledger W8 --timeout 3s
+grep "runs a release without replica protocol" replica-0-0.log
+run_load "$new_binary" 2 $late_ledger 20000 "$late_seconds"
+
+stop_ledger TERM $late_ledger
+start_ledger "$new_binary" $late_ledger
+wait_until is_ledger_ready $late_ledger
+go test -C "$repository" ./internal/testkit/e2e -count 1 -v -run TestKilledNetworks -upgraded-profile "$TESSERA_DIR" | grep -v '^=== ' >&3
 check_answers "$new_binary"
-report_step "upgraded the gateway and the auditors; a new client gets the recorded answers from old replicas"
+report_step "upgraded the last ledger; the open orders have ended, and a new client gets the $(jq --slurp length expected.json) recorded answers"
 
-start_load "$old_binary" 2 20000 "$load_seconds"
-old_load_pid=$!
-start_load "$new_binary" 3 20000 "$load_seconds"
-new_load_pid=$!
-"upgrade_$schedule"
-# If a load has already ended, raise LOAD_SECONDS.
-for pid in $old_load_pid $new_load_pid; do kill -0 "$pid"; done
-report_step "upgraded 16 replicas under load, with SIGKILL of 4 old and 3 new ones"
-for pid in $old_load_pid $new_load_pid; do wait "$pid"; done
-
+for ledger in 0 1 2 3; do stop_ledger KILL $ledger; done
+"$new_binary" devnet up --detach
 # These issuances make every ledger take a snapshot, after which it can compact all old blocks.
-start_load "$new_binary" 4 300000 20
-wait $!
+run_load "$new_binary" 3 $faulty_ledger 300000 20
 for directory in profile/data/[012]-?; do wait_until is_compacted "$directory"; done
 check_answers "$new_binary"
-check_answers "$old_binary"
-report_step "after compaction, both clients get the $(jq --slurp length expected.json) recorded answers"
+report_step "the answers are the same after a restart and a compaction"
 
 for ledger in 0 1 2; do
   stop_process TERM "$(get_replica_field $ledger 1 pid)"
   rm -r "profile/data/$ledger-1"
   "$new_binary" replica restore --config "profile/replicas/$ledger-1/replica.toml" --input "backup-$ledger"
-  start_replica $ledger 1
 done
+"$new_binary" devnet up --detach
 # Without replica 0, every quorum needs the restored replica.
 for ledger in 0 1 2; do stop_process TERM "$(get_replica_field $ledger 0 pid)"; done
 check_answers "$new_binary"
 report_step "3 replicas that were restored from old backups give the recorded answers"
 
+start_gateway "$new_binary" new-gateway.log
 post_orders >actual-orders.jsonl
 diff expected-orders.jsonl actual-orders.jsonl
-"$new_binary" order sign order.json --key bob --yes
-"$new_binary" order submit order.json
-"$old_binary" transfer "$moved" --to-ledger 2
+expect_failure earlier_release sh -c '"$0" order sign order.json --key bob --yes && "$0" order submit order.json' "$new_binary"
+"$new_binary" transfer "$moved" --to-ledger 2
 "$new_binary" proof export "$moved" --output new-proof.json
-"$old_binary" proof verify new-proof.json
-{ issue_copper "$new_binary" 0 "W 1" --json || true; } | jq --exit-status '.reason | startswith("warrant_issued")'
-report_step "$(wc -l <actual-orders.jsonl) idempotency keys return their orders; the old order file settles; an old warrant is not issued again"
+"$new_binary" proof verify new-proof.json
+expect_failure warrant_issued issue_copper "$new_binary" 0 "W 1"
+report_step "$(wc -l <actual-orders.jsonl) idempotency keys return their orders; the old order file is refused; an old warrant is not issued again"
 
-check_load 1 "old client, before the upgrade"
-check_load 2 "old client, during the upgrade"
-check_load 3 "new client, during the upgrade"
-check_load 4 "new client, after the upgrade"
+# The issuers need the state of each receipt that the earlier release has left at this ledger.
+"$new_binary" devnet up --detach
+for replica in 0 1 2 3; do stop_process KILL "$(get_replica_field $late_ledger $replica pid)"; done
+"$new_binary" ledger retire $late_ledger --reason Test --yes >&3
+"$new_binary" reconcile
+report_step "retired ledger $late_ledger without a loss"
+
+check_load 1 "old release"
+check_load 2 "two upgraded ledgers beside an old one"
+check_load 3 "after the upgrade"
 report_step PASSED

@@ -28,7 +28,7 @@ func (a application) BuildPayload(receipt.Timestamp) (payload []byte, decoded an
 func (a application) CheckBlock(block *consensus.Block) error {
 	inputs, err := a.engine.VerifyPayload(block.Payload, a.newDeliveryVerifier(block))
 	if err == nil {
-		err = a.checkRulesVersion(inputs)
+		err = a.checkRulesVersion(block, inputs)
 	}
 	if err == nil {
 		block.Decoded = inputs
@@ -37,11 +37,11 @@ func (a application) CheckBlock(block *consensus.Block) error {
 }
 
 func (a application) CheckParts(block *consensus.Block, parts consensus.PartSet) bool {
-	return a.engine.CheckParts(block, parts, a.newDeliveryVerifier(block)) && a.checkRulesVersion(block.Decoded.(*execution.Inputs)) == nil
+	return a.engine.CheckParts(block, parts, a.newDeliveryVerifier(block)) && a.checkRulesVersion(block, block.Decoded.(*execution.Inputs)) == nil
 }
 
-func (a application) checkRulesVersion(inputs *execution.Inputs) error {
-	return a.upgrader.CheckProposal(inputs.RulesVersion, len(inputs.Requests)+len(inputs.Deliveries))
+func (a application) checkRulesVersion(block *consensus.Block, inputs *execution.Inputs) error {
+	return a.upgrader.CheckProposal(block.Height, inputs.RulesVersion, len(inputs.Requests)+len(inputs.Deliveries))
 }
 
 func (a application) newDeliveryVerifier(block *consensus.Block) func([]*proof.Delivery) error {

@@ -56,7 +56,7 @@ func (r *Replica) maybePropose() clock.Instant {
 }
 
 func (r *Replica) buildPayload() ([]byte, *execution.Inputs) {
-	rulesVersion, isLegacy := r.upgrader.SelectRulesVersion()
+	rulesVersion, isLegacy := r.upgrader.SelectRulesVersion(r.engine.CommittedHeight() + 1)
 	inputs := &execution.Inputs{RulesVersion: rulesVersion}
 	if isLegacy {
 		return inputs.EncodePayload(), inputs

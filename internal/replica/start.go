@@ -129,7 +129,7 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 		Requests: r.pool, Deliveries: r.endpoint, IsLeader: core.IsLeader, FullDeliveryBytes: config.Options.Channel.DeliveryBytes,
 	})
 	r.upgrader = upgrade.New(r.loop, upgrade.Config{
-		Engine: r.engine, Ledger: state, Store: r.store, SubmitPayload: r.pool.SubmitPayload, IsCopyingHistory: r.isCopyingHistory,
+		NeedsUpgrade: r.engine.NeedsUpgrade, Ledger: state, Store: r.store, SubmitPayload: r.pool.SubmitPayload, IsCopyingHistory: r.isCopyingHistory,
 	})
 	r.detector = detection.New(r.loop, detection.Config{
 		Engine: r.engine, Ledger: state, Channels: r.endpoint, Store: r.store, Heads: r.heads, Keyring: config.Keyring, Signer: config.Signer,

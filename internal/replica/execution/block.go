@@ -143,7 +143,8 @@ func (e *Engine) CommitBlock() {
 	if e.loop.Err() != nil {
 		return
 	}
-	e.committed, e.rulesVersion = events.Certified, max(e.rulesVersion, inputs.RulesVersion)
+	e.committed = events.Certified
+	e.setRulesVersion(max(e.rulesVersion, inputs.RulesVersion))
 	if e.ledger.KeyEpoch() != e.committed.Header.Epoch {
 		e.loop.Halt(e.learnOwnKeys(events))
 	}

@@ -5,6 +5,7 @@ package execution
 import (
 	"encoding/binary"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/tevora-clearing/tessera/internal/replica/channel"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
@@ -55,6 +56,7 @@ type Engine struct {
 
 	committed    proof.CertifiedHeader
 	rulesVersion uint8
+	needsUpgrade atomic.Bool
 	executed     *Result
 }
 
@@ -142,7 +144,7 @@ func (e *Engine) InstallSnapshot(restorer *table.Restorer, certifiedHeader []byt
 	if err != nil {
 		return err
 	}
-	e.rulesVersion = e.legacy.GetStoredRulesVersion()
+	e.setRulesVersion(e.legacy.GetStoredRulesVersion())
 	err = ledger.CheckRulesVersion(e.rulesVersion)
 	if err != nil {
 		return fmt.Errorf("snapshot at height %d: %w", certified.Header.Height, err)

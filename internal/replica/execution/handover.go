@@ -18,9 +18,14 @@ var version1TableNames = append(legacy.ListVersion1Tables(), "channel/peers", "c
 // RulesVersion returns the version of the rules after the last committed block, or 0 at genesis.
 func (e *Engine) RulesVersion() uint8 { return e.rulesVersion }
 
-// NeedsUpgrade reports whether the committed state is that of an earlier release, which Ledger cannot read whole.
-func (e *Engine) NeedsUpgrade() bool {
-	return e.CommittedHeight() > 0 && e.rulesVersion < firstLiveRulesVersion
+// NeedsUpgrade reports whether the committed state is that of an earlier release, which Ledger
+// cannot read whole. It is safe on any thread.
+func (e *Engine) NeedsUpgrade() bool { return e.needsUpgrade.Load() }
+
+// setRulesVersion follows a commit or the installation of a snapshot.
+func (e *Engine) setRulesVersion(version uint8) {
+	e.rulesVersion = version
+	e.needsUpgrade.Store(version < firstLiveRulesVersion)
 }
 
 // UsesFormatVersion1 reports whether the ledger has yet to execute the block that switches its storage format.

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -180,4 +181,26 @@ func FuzzReadFrame(f *testing.F) {
 			t.Fatalf("%d bytes of input allocated %d bytes, limit is %d", len(stream), cap(frame), maxUnprovenBytes)
 		}
 	})
+}
+
+func TestPeerOfAnEarlierReleaseIsRecognized(t *testing.T) {
+	ledger, earlierID := newTestLedger(t), proof.ReplicaID{Index: 1}
+	config := (&identity.Replica{Keyring: ledger.keyring, ID: earlierID, Key: ledger.keys[1]}).NewListenConfig()
+	config.NextProtos = []string{"tessera/1", identity.ProtocolClient}
+	listener := tls.NewListener(ledger.openListener("127.0.0.1:0"), config)
+	defer listener.Close()
+	go func() {
+		if accepted, err := listener.Accept(); err == nil {
+			_ = accepted.(*tls.Conn).Handshake() // The dialer checks the result.
+			_ = accepted.Close()
+		}
+	}()
+	dialed, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer dialed.Close()
+	if err := ledger.transports[0].getPeer(earlierID).secureConnection(dialed); !errors.Is(err, errOtherRelease) {
+		t.Errorf("error is %v, expected %v", err, errOtherRelease)
+	}
 }

@@ -18,12 +18,6 @@ const firstReleaseRulesVersion = 1
 // ErrUpgradePending matches the error of CheckReady.
 var ErrUpgradePending = errors.New("the ledger has not committed its upgrade block, which needs this release on at least three of its replicas")
 
-// Engine is the committed state.
-type Engine interface {
-	CommittedHeight() uint64
-	NeedsUpgrade() bool
-}
-
 // Ledger is the state that a migration of warrant numbers changes.
 type Ledger interface {
 	GetWarrantMigration() ledger.WarrantMigration
@@ -39,9 +33,10 @@ type Store interface {
 
 // Config is what New needs.
 type Config struct {
-	Engine Engine
-	Ledger Ledger
-	Store  Store
+	// NeedsUpgrade reports whether the committed state is that of an earlier release. It is safe on any thread.
+	NeedsUpgrade func() bool
+	Ledger       Ledger
+	Store        Store
 	// SubmitPayload takes the replica's own requests, and may drop them.
 	SubmitPayload func(kind message.RequestKind, payload []byte)
 	// IsCopyingHistory reports whether the blocks that Store lacks are still being fetched. Nil means false.
@@ -60,19 +55,19 @@ func New(loop *eventloop.Loop, config Config) *Upgrader { return &Upgrader{loop:
 
 // CheckReady returns an error while the ledger can serve no client.
 func (u *Upgrader) CheckReady() error {
-	if u.config.Engine.NeedsUpgrade() {
+	if u.config.NeedsUpgrade() {
 		return ErrUpgradePending
 	}
 	return nil
 }
 
-// SelectRulesVersion returns blockdata.Payload.RulesVersion for the next block. If isLegacy, the frozen rules
+// SelectRulesVersion returns blockdata.Payload.RulesVersion for the next block, at height. If isLegacy, the frozen rules
 // execute that block, so it must have no inputs: they would drop an upgraded ledger's Export as malformed.
-func (u *Upgrader) SelectRulesVersion() (version uint8, isLegacy bool) {
-	switch engine := u.config.Engine; {
-	case engine.NeedsUpgrade():
+func (u *Upgrader) SelectRulesVersion(height uint64) (version uint8, isLegacy bool) {
+	switch {
+	case u.config.NeedsUpgrade():
 		return ledger.LatestRulesVersion, true
-	case engine.CommittedHeight() > 0:
+	case height > 1:
 		return 0, false
 	case u.config.Store.IsFromFirstRelease():
 		// Only an upgrade block changes the default policy of that release.
@@ -82,11 +77,11 @@ func (u *Upgrader) SelectRulesVersion() (version uint8, isLegacy bool) {
 }
 
 // CheckProposal returns why no honest leader proposes a new block with rulesVersion and inputCount requests and
-// deliveries. Consensus does not check a block that is locked, as one of an earlier release may be.
-func (u *Upgrader) CheckProposal(rulesVersion uint8, inputCount int) error {
-	expected, isLegacy := u.SelectRulesVersion()
+// deliveries. Consensus does not check a block that is locked, as one of an earlier release may be. It is safe on any thread.
+func (u *Upgrader) CheckProposal(height uint64, rulesVersion uint8, inputCount int) error {
+	expected, isLegacy := u.SelectRulesVersion(height)
 	switch {
-	case u.config.Engine.CommittedHeight() == 0 && rulesVersion == ledger.LatestRulesVersion:
+	case height == 1 && rulesVersion == ledger.LatestRulesVersion:
 		// The leader's directory may be newer than this one.
 	case rulesVersion != expected:
 		return fmt.Errorf("the block's rules version is %d, expected %d", rulesVersion, expected)

@@ -16,14 +16,13 @@ import (
 	"github.com/tevora-clearing/tessera/message"
 )
 
-// fixture is the Engine and the Ledger of one Upgrader.
+// fixture is the Ledger of one Upgrader.
 type fixture struct {
 	t        *testing.T
 	host     *looptest.Host
 	upgrader *Upgrader
 	store    archivetest.Store
 
-	height            uint64
 	needsUpgrade      bool
 	unmigratedNumbers []string
 
@@ -31,13 +30,10 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, unmigratedNumbers ...string) *fixture {
-	f := &fixture{t: t, host: looptest.NewHost(), height: 1, unmigratedNumbers: unmigratedNumbers}
-	f.upgrader = New(f.host.Loop, Config{Engine: f, Ledger: f, Store: &f.store, SubmitPayload: f.submitPayload})
+	f := &fixture{t: t, host: looptest.NewHost(), unmigratedNumbers: unmigratedNumbers}
+	f.upgrader = New(f.host.Loop, Config{NeedsUpgrade: func() bool { return f.needsUpgrade }, Ledger: f, Store: &f.store, SubmitPayload: f.submitPayload})
 	return f
 }
-
-func (f *fixture) CommittedHeight() uint64 { return f.height }
-func (f *fixture) NeedsUpgrade() bool      { return f.needsUpgrade }
 
 func (f *fixture) GetWarrantMigration() ledger.WarrantMigration {
 	return ledger.WarrantMigration{UnmigratedCount: len(f.unmigratedNumbers)}
@@ -95,20 +91,20 @@ func TestFollowerAcceptsOnlyWhatAnHonestLeaderProposes(t *testing.T) {
 		// expected starts with this replica's own proposal.
 		expected []proposal
 	}{
-		{"new ledger", 0, false, false, []proposal{{latest, 1}, {latest, 0}}},
-		{"first release without blocks", 0, false, true, []proposal{{firstReleaseRulesVersion, 0}, {latest, 0}, {latest, 1}}},
+		{"new ledger", 1, false, false, []proposal{{latest, 1}, {latest, 0}}},
+		{"first release without blocks", 1, false, true, []proposal{{firstReleaseRulesVersion, 0}, {latest, 0}, {latest, 1}}},
 		{"before the upgrade block", 5, true, false, []proposal{{latest, 0}}},
 		{"after it", 6, false, false, []proposal{{0, 1}, {0, 0}}},
 	} {
 		f := newFixture(t)
-		f.height, f.needsUpgrade, f.store.HasFirstReleaseFormat = test.height, test.needsUpgrade, test.isFromFirstRelease
-		version, isLegacy := f.upgrader.SelectRulesVersion()
+		f.needsUpgrade, f.store.HasFirstReleaseFormat = test.needsUpgrade, test.isFromFirstRelease
+		version, isLegacy := f.upgrader.SelectRulesVersion(test.height)
 		if own := test.expected[0]; version != own.rulesVersion || isLegacy != (own.inputCount == 0) {
 			t.Errorf("%s: selected version %d with isLegacy %t, expected %v", test.name, version, isLegacy, own)
 		}
 		for version := range latest + 1 {
 			for inputCount := range 2 {
-				err := f.upgrader.CheckProposal(version, inputCount)
+				err := f.upgrader.CheckProposal(test.height, version, inputCount)
 				if (err == nil) != slices.Contains(test.expected, proposal{version, inputCount}) {
 					t.Errorf("%s: version %d with %d inputs has the error %v", test.name, version, inputCount, err)
 				}

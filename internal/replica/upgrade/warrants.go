@@ -61,7 +61,7 @@ func (m *warrantMigrator) finishRange(now clock.Instant, foundCount int, isLastR
 // The replica's gossip timer causes this call often enough.
 func (u *Upgrader) Advance() {
 	migrator := &u.migrator
-	if !migrator.isDue(u.loop.Now()) || u.config.Engine.NeedsUpgrade() {
+	if !migrator.isDue(u.loop.Now()) || u.config.NeedsUpgrade() {
 		return
 	}
 	migrator.nextSearchAt = u.loop.Now().Add(searchInterval)
