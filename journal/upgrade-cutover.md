@@ -17,12 +17,12 @@ Version 4 changes the commit protocol itself, so each of its rules would have ne
 ## Decisions
 
 **One frozen package with private formats.** `legacy` is a copy of `ledger` with its own `message`, `transition`, `reclaim`, `challenge` and `indexkey`.
-A filter in front of the live decoders would have been 2,900 lines shorter, but version 4 deletes a message kind and changes the payload of `Reclaim`.
+A filter in front of the live decoders would have been 2,200 lines shorter, but version 4 deletes a message kind and changes the payload of `Reclaim`.
 `receipt` and `proof` stay shared. Three checks make the frozen rules reject what those two now accept: a header with issuers, a state with terms, and
 evidence that contains either. They matter because a dishonest ledger can send the new formats to one that has not upgraded, whose log must replay later.
 
 **No summaries or prefetches.** The copy decodes every message. The release's tests had required equal results with and without summaries.
-With the reads and the verification of requests, this removed about a quarter of the copy. My first attempt broke baskets: `sendSettle` decoded an order without
+With the reads and the verification of requests, this removed about a fifth of the copy. My first attempt broke baskets: `sendSettle` decoded an order without
 its input digests and relied on a later call to hash them. The recordings caught it.
 
 **More recordings.** All ledger tests of `877c948` were recorded with its code: 496,229 blocks of 4,984 ledgers, including 72,095 blocks with mutated messages.

@@ -36,7 +36,7 @@ func newFixture(t *testing.T, unmigratedNumbers ...string) *fixture {
 }
 
 func (f *fixture) GetWarrantMigration() ledger.WarrantMigration {
-	return ledger.WarrantMigration{UnmigratedCount: len(f.unmigratedNumbers)}
+	return ledger.WarrantMigration{HasStarted: true, UnmigratedCount: len(f.unmigratedNumbers)}
 }
 
 func (f *fixture) ListUnmigratedWarrants(_, _ uint64) (indexKeys []uint64, isLastRange bool) {
