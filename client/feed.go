@@ -68,6 +68,7 @@ func (p *FeedPosition) isRotationDue() bool {
 // ReadFeed returns the next events after cursor in which owner gains or gives
 // up a receipt on ledgers, or a source rejects one of its requests. A page is in
 // causal order. Across pages only each ledger's order holds: compare versions.
+// A message.EventRetired ends the receipts whose later events a retirement has lost.
 func (c *Client) ReadFeed(ctx context.Context, owner Owner, ledgers label.Set, cursor FeedCursor) (FeedPage, error) {
 	// A cursor counts no pages, so the rotation is random.
 	return c.ResumeFeed(ctx, owner, ledgers, &FeedPosition{Heights: cursor, FullPageCount: rand.Uint32()}, math.MaxInt)
@@ -111,6 +112,8 @@ func (c *Client) advanceFeed(owner Owner, ledgers label.Set, position *FeedPosit
 			offsets[ledger] = offset
 		}
 	}
+	retired := c.keyring.RetiredLedgers().Union(position.Heights.listReportedRetirements())
+	page.endExportsTo(retired)
 	page.sortByPriority(position)
 	page.selectEvents(position, limit, offsets)
 	fatalKinds := []error{errCursorAhead}
@@ -122,6 +125,7 @@ func (c *Client) advanceFeed(owner Owner, ledgers label.Set, position *FeedPosit
 		return FeedPage{}, err
 	}
 	page.Events = sortCausally(page.Events)
+	page.reportRetirements(retired, limit)
 	next := FeedPosition{Network: c.Network(), Owner: owner.PublicKey, Heights: page.Next, Offsets: offsets}
 	if page.HasMore {
 		next.FullPageCount = position.FullPageCount + 1
@@ -132,8 +136,8 @@ func (c *Client) advanceFeed(owner Owner, ledgers label.Set, position *FeedPosit
 
 // sortByPriority puts the oldest events first or, if a rotation is due, those of the next ledger. It keeps each ledger's order.
 func (p *FeedPage) sortByPriority(position *FeedPosition) {
-	// Block time never decreases, so a stable sort suffices.
-	slices.SortStableFunc(p.Events, func(a, b Event) int { return cmp.Compare(a.Time, b.Time) })
+	// Block time never decreases.
+	slices.SortStableFunc(p.Events, func(a, b Event) int { return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Height, b.Height)) })
 	if !position.isRotationDue() || len(p.Events) == 0 {
 		return
 	}

@@ -71,6 +71,11 @@ const (
 	// EventRegistered says that an issuer has replaced all its inputs of an order by the outputs: ID, Ledger (the
 	// destination), Ledgers (the issuers in the order's header) and OutputsHash. A destination emits none for its own backing.
 	EventRegistered
+	// EventStranded precedes an EventReclaimed. It has Receipts: those of the replaced states that have several issuers.
+	EventStranded
+	// EventRetired is in no block: a client adds it to a feed, for the retired Ledger. It ends Versions, which order ID
+	// exported there. Without Versions, it ends every receipt that earlier events have left at Ledger or exported to it.
+	EventRetired
 	eventKindCount
 )
 
@@ -114,6 +119,8 @@ var eventSchemas = [eventKindCount]struct {
 	EventDisputed:        {"Disputed", fieldVersions | fieldLedger},
 	EventDisputeNotice:   {"DisputeNotice", fieldLedger | fieldReceipts},
 	EventRegistered:      {"Registered", fieldID | fieldLedger | fieldLedgers | fieldOutputsHash},
+	EventStranded:        {"Stranded", fieldReceipts},
+	EventRetired:         {"Retired", fieldID | fieldLedger | fieldVersions},
 	EventPolicyChanged:   {"PolicyChanged", fieldID | fieldPolicy},
 	EventReclaimed:       {"Reclaimed", fieldID | fieldReceipts | fieldInputs | fieldLedgers},
 }

@@ -46,6 +46,8 @@ func listEvents() []message.Event {
 		{Kind: message.EventRestored, ID: id, Ledger: 2, Reason: message.ReasonExpired, Receipts: views[:1]},
 		{Kind: message.EventEndorsed, Versions: versions, Ledgers: label.NewSet(1), ConfirmedBy: label.NewSet(0)},
 		{Kind: message.EventDisputed, Versions: versions, Ledger: 5},
+		{Kind: message.EventStranded, Receipts: views[:1]},
+		{Kind: message.EventRetired, Ledger: 5, Versions: []message.ReceiptVersion{{ID: receipt.ID{1}, Version: 2}}},
 		{Kind: message.EventDisputeNotice, Receipts: views[:1], Ledger: 5},
 	}
 }

@@ -31,6 +31,8 @@ type Event struct {
 	Destination *label.LedgerID         `json:"destination,omitempty"`
 	Reason      string                  `json:"reason,omitempty"`
 	Warrant     *message.WarrantDetails `json:"warrant,omitempty"`
+	// RetiredLedger is the subject of a "retired" event.
+	RetiredLedger *label.LedgerID `json:"retired_ledger,omitempty"`
 	// An endorsement dropped Dropped from the label, relying on ConfirmedBy.
 	Dropped     label.Set `json:"dropped,omitzero"`
 	ConfirmedBy label.Set `json:"confirmed_by,omitzero"`
@@ -101,6 +103,12 @@ func newEvent(manifest *proof.Manifest, source *client.Event) Event {
 		event.Dropped, event.ConfirmedBy = details.Ledgers, label.NewSet(source.Ledger)
 		event.Description = fmt.Sprintf("%s of %v, stranded by a retirement, became %v",
 			receipt.FormatQuantity(event.Receipts[0].Quantity), event.Inputs[0].ID, event.Receipts[0].ID)
+	case kind == message.EventStranded && len(event.Receipts) > 0:
+		event.Description = fmt.Sprintf("%s of %s with several issuers, which each replace only their own metal",
+			receipt.FormatQuantity(event.Receipts[0].Quantity), event.Receipts[0].Kind)
+	case kind == message.EventRetired:
+		event.RetiredLedger = &details.Ledger
+		event.Description = describeRetirement(manifest, &event)
 	case kind == message.EventExported:
 		event.Destination = &details.Ledger
 		event.Description = "to " + manifest.DescribeLedger(details.Ledger)
@@ -120,6 +128,14 @@ func newEvent(manifest *proof.Manifest, source *client.Event) Event {
 		event.Description = event.Reason
 	}
 	return event
+}
+
+func describeRetirement(manifest *proof.Manifest, event *Event) string {
+	name := manifest.DescribeLedger(*event.RetiredLedger)
+	if len(event.Inputs) > 0 {
+		return "ended at " + name + ", which is retired; a later event returns the metal if it is still the owner's"
+	}
+	return name + " is retired, which ends every receipt at it or exported to it; later events return the owner's metal, except what it issued"
 }
 
 func describeSettlement(manifest *proof.Manifest, event *Event) string {

@@ -660,7 +660,8 @@ components:
       type: object
       required: [type, description, ledger, height, time]
       properties:
-        type: {enum: [issued, exported, settled, restored, rejected, endorsed, disputed, redeemed, reclaimed, tainted]}
+        type: {enum: [issued, exported, settled, restored, rejected, endorsed, disputed, redeemed, stranded, reclaimed, retired, tainted]}
+        retired_ledger: {type: integer, description: "In a `retired` event, which ends its `inputs`. Without any, it ends every receipt that earlier events have left at this ledger or exported to it."}
         reference: {type: string, description: "Absent if the reader may not see the order, or its ledger did not supply it."}
         tainted_by: {$ref: "#/components/schemas/Ledgers"}
         description: {type: string}
@@ -730,7 +731,7 @@ components:
         has_more: {type: boolean}
         unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
         pruned_ledgers: {$ref: "#/components/schemas/Ledgers"}
-        retired_ledgers: {$ref: "#/components/schemas/Ledgers", description: Their unread events are lost. List the holdings when this set grows.}
+        retired_ledgers: {$ref: "#/components/schemas/Ledgers", description: Their unread events are lost. A `retired` event ends the receipts there.}
     WarrantMatches:
       type: object
       required: [events, failures]

@@ -172,7 +172,7 @@ func (f *ownerFilter) selectEvents(events [][]byte) (selected [][]byte) {
 	var refusals [][]byte
 	for _, encoded := range events {
 		switch {
-		case len(encoded) == 0 || encoded[0] == byte(message.EventDisputed):
+		case len(encoded) == 0 || encoded[0] == byte(message.EventDisputed) || encoded[0] == byte(message.EventStranded):
 		case encoded[0] == byte(message.EventDisputeNotice):
 			selected = f.appendDispute(selected, encoded)
 		case encoded[0] == byte(message.EventRefused) && f.inputs[receipt.OrderID(encoded[1:])] != nil:

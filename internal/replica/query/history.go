@@ -156,7 +156,7 @@ func divideEvent(event, part *message.Event, visit func()) {
 			part.Inputs, part.Receipts, inputs = inputs[:count], event.Receipts[first.FirstOutput:][:first.OutputCount], inputs[count:]
 			visit()
 		}
-	case message.EventIssued, message.EventRestored, message.EventRedeemed:
+	case message.EventIssued, message.EventRestored, message.EventRedeemed, message.EventStranded:
 		for index := range event.Receipts {
 			part.Receipts = event.Receipts[index : index+1]
 			if event.Kind == message.EventIssued {
