@@ -187,6 +187,16 @@ func (o *Order) Signers(yield func(*PublicKey) bool) {
 	}
 }
 
+// HasSigner reports whether signer is a named signer of an input.
+func (o *Order) HasSigner(signer PublicKey) bool {
+	for key := range o.Signers {
+		if *key == signer {
+			return true
+		}
+	}
+	return false
+}
+
 // AppendOwners appends the distinct owners of the inputs, in order of first occurrence.
 func (o *Order) AppendOwners(owners []PublicKey) []PublicKey {
 	if len(o.Items) == 1 && len(o.Items[0].Inputs) == 1 {

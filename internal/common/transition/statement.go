@@ -22,9 +22,6 @@ type Statement struct {
 	Author label.LedgerID
 	// Steps is empty unless Kind.IsStatement.
 	Steps []Step
-	// HashedIssuers, unless empty, limits the digests of Steps to the states with backing of one of these
-	// ledgers. The other digests are zero. It must be empty unless the message is an Export or Settle.
-	HashedIssuers label.Set
 
 	queue        DigestQueue
 	digests      []receipt.Digest
@@ -42,67 +39,47 @@ func ParseStatement(network receipt.NetworkID, author label.LedgerID, encoded []
 // and computes its OrderID and Steps. It fails if the message as a whole is
 // invalid in itself. It verifies no signature.
 func (s *Statement) Parse(network receipt.NetworkID, author label.LedgerID, encoded []byte) error {
-	return s.finishParse(network, author, s.Decode(encoded))
+	lacksID, err := s.Check(network, author, encoded)
+	if err != nil {
+		return err
+	}
+	if lacksID {
+		s.queue.HashStates(&s.Message)
+		s.OrderID = s.Order.Order.ComputeID(network)
+		s.BuildSteps() // The outputs depend on the ID.
+	}
+	s.HashSteps()
+	return nil
 }
 
-// finishParse takes the error of decoding.
-func (s *Statement) finishParse(network receipt.NetworkID, author label.LedgerID, err error) error {
+// Check is Parse without HashSteps. For a statement about a single transfer it reports lacksID,
+// and leaves the hashing to an OrderIDHasher, so OrderID and the output's Origin are undefined.
+func (s *Statement) Check(network receipt.NetworkID, author label.LedgerID, encoded []byte) (lacksID bool, err error) {
+	s.encodedOrder, err = s.Unmarshal(encoded, false)
 	s.Author, s.Steps = author, s.Steps[:0]
 	if err == nil && (s.Kind.IsStatement() || s.Kind == message.KindDecline) {
-		s.OrderID, err = s.Order.ComputeID(network)
+		lacksID = s.Kind.IsStatement() && s.Order.IsComplete() && s.Order.IsSingleTransfer()
+		if !lacksID {
+			s.queue.HashStates(&s.Message)
+			s.OrderID, err = s.Order.ComputeID(network)
+		}
 		if err == nil {
 			err = s.validate()
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("%w: %v from ledger %d: %w", ErrInvalidStatement, s.Kind, author, err)
+		return false, fmt.Errorf("%w: %v from ledger %d: %w", ErrInvalidStatement, s.Kind, author, err)
 	}
-	s.ComputeSteps()
-	return nil
+	s.BuildSteps()
+	return lacksID, nil
 }
 
-// Decode sets Message and EncodedOrder, without validating them or computing Steps.
-func (s *Statement) Decode(encoded []byte) (err error) {
-	s.encodedOrder, err = s.Unmarshal(encoded, true)
+// Reload repeats the decoding of a Check that succeeded, given its OrderID, without hashing or
+// validating again. Steps is empty, and the inputs that have a state get a zero Digest.
+func (s *Statement) Reload(author label.LedgerID, encoded []byte, orderID receipt.OrderID) (err error) {
+	s.encodedOrder, err = s.Unmarshal(encoded, false)
+	s.Author, s.OrderID, s.Steps = author, orderID, s.Steps[:0]
 	return err
-}
-
-// ParseTransfer is Parse, except for an Export or Settle of a single transfer whose step is
-// valid. It then reports true and leaves the hashing to TransferHasher.AddStatement, so
-// OrderID, all digests and the output's Origin are undefined.
-func (s *Statement) ParseTransfer(network receipt.NetworkID, author label.LedgerID, encoded []byte) (bool, error) {
-	encodedOrder, err := s.Unmarshal(encoded, false)
-	s.encodedOrder, s.Author = encodedOrder, author
-	isTransfer := err == nil && (s.Kind == message.KindExport || s.Kind == message.KindSettle) && s.Order.IsComplete() && s.Order.IsSingleTransfer() && s.validate() == nil
-	if isTransfer {
-		s.buildSteps()
-	}
-	if !isTransfer || s.Steps[0].Err != nil {
-		s.queue.HashStates(&s.Message)
-		return false, s.finishParse(network, author, err)
-	}
-	return true, nil
-}
-
-// SelectStepDigests returns the Digests of a statement that ParseTransfer has accepted.
-func SelectStepDigests(kind message.Kind, digests *TransferDigests) (consumed, produced receipt.Digest) {
-	if kind == message.KindSettle {
-		return digests.Transit, digests.Output
-	}
-	return digests.Input, digests.Transit
-}
-
-// Digests returns the digests of all the steps of s, for Reload.
-func (s *Statement) Digests() []receipt.Digest { return s.digests }
-
-// Reload repeats a Parse that succeeded, given its OrderID and Digests, without
-// hashing or validating again. The inputs that have a state get a zero Digest.
-func (s *Statement) Reload(author label.LedgerID, encoded []byte, orderID receipt.OrderID, digests []receipt.Digest) {
-	s.encodedOrder, _ = s.Unmarshal(encoded, false) // Parse accepted the same bytes.
-	s.Author, s.OrderID = author, orderID
-	s.buildSteps()
-	copy(s.digests, digests)
-	s.restoreStates()
 }
 
 // EncodedOrder returns the part of the parsed input that AppendWithEncodedOrder takes.

@@ -3,7 +3,6 @@ package transition
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/label"
@@ -30,14 +29,12 @@ type Step struct {
 	Err error
 }
 
-// ComputeSteps sets Steps from Author and from a valid Message with its
-// OrderID. Parse calls it; an author can call it on its own message instead.
-func (s *Statement) ComputeSteps() {
-	s.buildSteps()
+// HashSteps follows BuildSteps. It sets the digests of the steps and of the order's inputs, and the outputs of a Restore.
+func (s *Statement) HashSteps() {
 	if len(s.Steps) == 0 { // Most messages are not statements.
 		return
 	}
-	clear(s.digests)
+	s.queue.HashStates(&s.Message)
 	for index := range s.Steps {
 		s.queueTransits(&s.Steps[index])
 	}
@@ -50,24 +47,15 @@ func (s *Statement) ComputeSteps() {
 	for index := range s.Steps {
 		step := &s.Steps[index]
 		for outputIndex := range step.Outputs {
-			if output := &step.Outputs[outputIndex]; s.needsDigests(output) {
-				s.queue.AddState(&step.Produced[outputIndex], output)
-			}
+			s.queue.AddState(&step.Produced[outputIndex], &step.Outputs[outputIndex])
 		}
 	}
 	s.queue.Flush()
 }
 
-func (s *Statement) needsDigests(state *receipt.State) bool {
-	return s.HashedIssuers.IsEmpty() || slices.ContainsFunc(state.Backing, func(share receipt.Share) bool { return s.HashedIssuers.Contains(share.Issuer) })
-}
-
 // queueTransits queues the transit digests that step produces, in an Export, or otherwise consumes.
 func (s *Statement) queueTransits(step *Step) {
 	for index := range step.Consumed {
-		if !s.needsDigests(&step.States[index]) {
-			continue
-		}
 		position := receipt.Position{Item: step.Position.Item, Index: step.Position.Index + index}
 		stateDigest, transit := &step.Item.Inputs[position.Index].Digest, &step.Consumed[index]
 		if s.Kind == message.KindExport {
@@ -91,8 +79,8 @@ func (s *Statement) hashReturnedDigests() {
 	}
 }
 
-// buildSteps sets Steps, except for the values of their digests and the outputs of a Restore.
-func (s *Statement) buildSteps() {
+// BuildSteps sets Steps from Author and a valid Message with its OrderID, except for the values of their digests and the outputs of a Restore.
+func (s *Statement) BuildSteps() {
 	s.Steps, s.outputs = s.Steps[:0], s.outputs[:0]
 	states := s.States
 	for index := range s.Order.Items {

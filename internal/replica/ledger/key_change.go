@@ -38,16 +38,16 @@ func (p *preparer) selectSigningKey(holder proof.KeyHolder, id receipt.OrderID, 
 	return &keys[0]
 }
 
-// checkKeyChanges is the part of CheckRequest that concerns replaced keys.
-func (l *Ledger) checkKeyChanges(request *PreparedRequest) error {
-	body := request.body
-	if body.manifest != nil && len(body.manifest.KeyChanges) > 0 && !l.supportsRules(rulesVersion2) {
-		return fmt.Errorf("%w: a manifest with key changes needs newer rules than version %d; upgrade all replicas", ErrRulesTooOld, l.rulesVersion)
+// checkCurrentKeys is the part of CheckRequest that needs the keys of the committed manifest.
+func (l *Ledger) checkCurrentKeys(request *PreparedRequest) error {
+	body, manifest := request.body, l.Manifest()
+	if body.Kind == message.RequestCancel && body.Signer != manifest.GetKey(proof.AuthorityHolder) && !body.CancelledOrder.HasSigner(body.Signer) {
+		return fmt.Errorf("%w: key %v is neither a signer of order %v nor the authority's", ErrInvalidSignature, body.Signer, body.cancelledID)
 	}
 	holder, isSigned := l.getKeyHolder(body.Kind)
-	if isSigned && len(l.manifest.ListKeys(holder)) > 1 && !l.isSignedBy(l.manifest.GetKey(holder), request.ID, &body.Request) {
+	if isSigned && len(manifest.ListKeys(holder)) > 1 && !l.isSignedBy(manifest.GetKey(holder), request.ID, &body.Request) {
 		return fmt.Errorf("%w: the current key of %v, %v, did not sign %v request %v",
-			ErrInvalidSignature, holder, l.manifest.GetKey(holder), body.Kind, request.ID)
+			ErrInvalidSignature, holder, manifest.GetKey(holder), body.Kind, request.ID)
 	}
 	return nil
 }

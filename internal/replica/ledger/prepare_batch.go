@@ -4,7 +4,8 @@ import (
 	"sync"
 
 	"github.com/tevora-clearing/tessera/internal/common/transition"
-	"github.com/tevora-clearing/tessera/internal/common/wire"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/block"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/destination"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -36,36 +37,20 @@ type batchArena struct {
 	fill     func()
 	fillOnce sync.Once
 
-	summaries  []messageSummary
-	digests    []receipt.Digest
-	exports    []plannedExport
-	planMemory planLists
-	outputs    preparedOutputs
-	// unsignedSteps maps a message's index to its steps whose signature is invalid.
+	summaries []messageSummary
+	// unsignedSteps maps a message's index to its steps that have an invalid signature.
 	unsignedSteps map[int][]int
 }
 
 type messageSummary struct {
-	kind                     message.Kind
-	isMalformed, hasOneState bool
-	hasSeveralIssuers        bool
-	hasCopyMark              bool
-	// The roles of this ledger that the message is for.
+	kind message.Kind
+	// isInvalidStatement means that the message or one of its steps is evidence against its author.
+	isMalformed, isInvalidStatement bool
+	hasOneState                     bool
+	// The roles of this ledger that an Export or a Settle is for. isForIssuer covers every statement.
 	isForSource, isForDestination, isForIssuer bool
-	// isSingleTransfer marks an Export or Settle of one transfer, if its step and signature are valid.
-	isSingleTransfer bool
-	// source, destination and mode are those of a statement's first state.
-	source, destination label.LedgerID
-	mode                receipt.Mode
-	// inputCount and source are those of a ConfirmExport.
-	inputCount uint16
-	// The arena's outputs in this range are those of an Export to this issuer.
-	outputStart, outputEnd uint32
-	// The arena's digests in this range are the order ID, and the statement's Digests or a Confirm's Transit.
-	digestStart, digestEnd uint32
-	// hasPlan marks an Export that is at exportIndex in the arena's exports.
-	hasPlan     bool
-	exportIndex uint32
+
+	orderID receipt.OrderID
 	// receiptID and version are those of the first receipt that the message names.
 	receiptID receipt.ID
 	version   uint64
@@ -73,12 +58,10 @@ type messageSummary struct {
 
 // workspace is the memory that one call of PrepareRequests or PrepareBatches reuses for each input.
 type workspace struct {
-	message    preparedMessage
+	message    block.Message
 	request    message.Request
 	signatures signatureBatch
-	planner    settlementPlanner
-	outputs    outputPreparer
-	hasher     transition.TransferHasher
+	hasher     transition.OrderIDHasher
 	unhashed   []unhashedTransfer
 }
 
@@ -92,13 +75,7 @@ var (
 // at most once among all copies of b.
 func (b *PreparedBatch) Release() {
 	if arena := b.arena; b.ownsArena {
-		arena.summaries, arena.digests, arena.outputs = arena.summaries[:0], arena.digests[:0], arena.outputs[:0]
-		// The exports alias the block's payload, which the reused arena would keep from being
-		// collected.
-		clear(arena.exports)
-		arena.exports = arena.exports[:0]
-		arena.planMemory.reset()
-		arena.fill, arena.fillOnce = nil, sync.Once{}
+		arena.summaries, arena.fill, arena.fillOnce = arena.summaries[:0], nil, sync.Once{}
 		clear(arena.unsignedSteps)
 		arenaPool.Put(arena)
 	}
@@ -126,80 +103,65 @@ func (p *preparer) DeferBatches(batches []PreparedBatch, verifier signing.Verifi
 func (p *preparer) fillArena(arena *batchArena, batches []PreparedBatch, verifier signing.Verifier) {
 	work := workspacePool.Get().(*workspace)
 	defer workspacePool.Put(work)
+	storeID := func(index int, id receipt.OrderID) { arena.summaries[index].orderID = id }
 	for index := range batches {
-		batch := &batches[index]
-		for _, encoded := range batch.Encoded {
-			itemStart, messageIndex := len(work.signatures.items), len(arena.summaries)
-			arena.summaries = append(arena.summaries, p.summarizeMessage(arena, work, batch, encoded))
+		for _, encoded := range batches[index].Encoded {
+			arena.summaries = append(arena.summaries, messageSummary{})
 			table.PrefetchSpare(arena.summaries)
-			table.PrefetchSpare(arena.digests)
-			if arena.summaries[messageIndex].isSingleTransfer {
-				work.deferTransfer(messageIndex, itemStart, arena.storeDigests)
+			itemStart, messageIndex, statement := len(work.signatures.items), len(arena.summaries)-1, &work.message.Statement
+			lacksID, err := statement.Check(p.genesis.Network, batches[index].Sender, encoded)
+			if err != nil {
+				arena.summaries[messageIndex] = messageSummary{kind: statement.Kind, isMalformed: true, isInvalidStatement: statement.Kind.IsStatement()}
+				continue
+			}
+			p.summarizeMessage(&arena.summaries[messageIndex], statement)
+			p.addExportSignatures(&work.signatures, statement, messageIndex)
+			if lacksID {
+				work.hasher.AddTransfer(p.genesis.Network, &statement.Order.Order, &statement.States[0])
+				work.deferTransfer(messageIndex, itemStart, storeID)
 			}
 		}
 	}
-	work.hashTransfers(arena.storeDigests)
+	work.hashTransfers(storeID)
 	for _, use := range work.signatures.takeInvalidUses(verifier) {
 		arena.unsignedSteps[use.inputIndex] = append(arena.unsignedSteps[use.inputIndex], use.stepIndex)
-		arena.summaries[use.inputIndex].isSingleTransfer = false
+		arena.summaries[use.inputIndex].isInvalidStatement = true
 	}
 }
 
-func (p *preparer) summarizeMessage(arena *batchArena, work *workspace, batch *PreparedBatch, encoded []byte) messageSummary {
-	m := &work.message
-	m.HashedIssuers = label.Set{}
-	if wire.PeekKind(encoded) == message.KindSettle { // Only the registry uses its digests.
-		m.HashedIssuers.Add(p.id)
+func (p *preparer) summarizeMessage(summary *messageSummary, m *transition.Statement) {
+	summary.kind, summary.orderID, summary.receiptID = m.Kind, m.OrderID, m.ReceiptID
+	summary.isForSource = m.Kind == message.KindSettleNotice || m.Kind == message.KindSettle && block.CountInputs(&m.Order.Order, p.id) > 0
+	if len(m.States) == 0 {
+		return
 	}
-	isTransfer, err := m.ParseTransfer(p.genesis.Network, batch.Sender, encoded)
-	if err != nil {
-		return messageSummary{kind: m.Kind, isMalformed: true}
+	summary.receiptID, summary.version, summary.hasOneState = m.States[0].ID, m.States[0].Version, len(m.States) == 1
+	summary.isForIssuer = block.CollectIssuers(m.States).Contains(p.id)
+	summary.isForDestination = m.Kind == message.KindExport && m.Order.Header.Destination == p.id && destination.IsCompleteExport(&m.Message, m.Author)
+	for index := range m.Steps {
+		summary.isInvalidStatement = summary.isInvalidStatement || m.Steps[index].Err != nil
 	}
-	p.assignRoles(m, encoded)
-	p.addExportSignatures(&work.signatures, m, len(arena.summaries))
-	summary := messageSummary{
-		kind: m.Kind, isForDestination: m.isForDestination, isForIssuer: m.issuers.Contains(p.id), hasSeveralIssuers: m.issuers.Len() > 1,
-		isForSource: m.Kind == message.KindSettleNotice || (m.Kind == message.KindSettle && countInputs(&m.Order.Order, p.id) > 0),
-		digestStart: uint32(len(arena.digests)), receiptID: m.ReceiptID,
+}
+
+// addExportSignatures adds the signatures of each Export step of m that carries this issuer's backing to batch.
+func (p *preparer) addExportSignatures(batch *signatureBatch, m *transition.Statement, messageIndex int) {
+	if m.Kind != message.KindExport {
+		return
 	}
-	if len(m.States) > 0 {
-		summary.receiptID, summary.version, summary.hasOneState = m.States[0].ID, m.States[0].Version, len(m.States) == 1
-		summary.source, summary.destination, summary.mode = m.States[0].Controller, m.Order.Header.Destination, m.Order.Header.Mode
-	}
-	arena.digests = append(append(arena.digests, receipt.Digest(m.OrderID)), m.Digests()...)
-	if m.Kind == message.KindConfirm {
-		arena.digests = append(arena.digests, m.Transit)
-	}
-	summary.isSingleTransfer, summary.hasCopyMark = isTransfer, m.hasCopyMark()
-	summary.outputStart = uint32(len(arena.outputs))
-	needsOutputs := summary.isForIssuer && canPrepareSettle(&m.Message, m.Author, p.id)
-	if isTransfer {
-		hasOutput := work.hasher.AddStatement(p.genesis.Network, &m.Statement, needsOutputs)
-		if needsOutputs && hasOutput { // storeDigests completes it.
-			arena.outputs = arena.outputs.appendOutput(&receipt.Digest{}, &receipt.Digest{}, &summary.receiptID)
+	// Per signature of the message: its index in batch.items plus 1.
+	itemNumbers := append(make([]int, 0, 4), make([]int, len(m.Signatures))...)
+	for stepIndex := range m.Steps {
+		step := &m.Steps[stepIndex]
+		if step.Err != nil || !step.States[0].Backing.Contains(p.id) {
+			continue
 		}
-	} else if needsOutputs {
-		arena.outputs = work.outputs.appendOutputs(arena.outputs, &m.Message, m.Steps, p.id)
-	}
-	summary.outputEnd = uint32(len(arena.outputs))
-	if m.isForDestination && m.Kind == message.KindExport && m.sources.Len() == 1 && !m.hasInvalidStep() {
-		summary.exportIndex = uint32(len(arena.exports))
-		summary.hasPlan = arena.planExport(&work.planner, heldExport{m, batch.SenderHeight})
-	}
-	summary.digestEnd = uint32(len(arena.digests))
-	return summary
-}
-
-func (a *batchArena) storeDigests(messageIndex int, digests *transition.TransferDigests) {
-	summary := &a.summaries[messageIndex]
-	stored := a.digests[summary.digestStart:summary.digestEnd]
-	stored[0] = receipt.Digest(digests.OrderID)
-	stored[1], stored[2] = transition.SelectStepDigests(summary.kind, digests)
-	for output := range a.outputs[summary.outputStart:summary.outputEnd].iterateOutputs {
-		*output.getTransit(), *output.getDigest() = digests.Transit, digests.Output
-	}
-	if summary.hasPlan {
-		a.exports[summary.exportIndex].setDigests(digests)
+		for _, index := range m.AppendSignatureIndexes(make([]int, 0, 1), step) {
+			if signed := &m.Signatures[index]; itemNumbers[index] == 0 {
+				batch.items = append(batch.items, signing.Item{PublicKey: signed.Owner, Digest: m.OrderID, Signature: signed.Signature})
+				itemNumbers[index] = len(batch.items)
+			}
+			batch.uses = append(batch.uses, signatureUse{itemNumbers[index] - 1, messageIndex, stepIndex})
+		}
 	}
 }
 
@@ -209,54 +171,33 @@ func (b *PreparedBatch) getSummary(index int) *messageSummary {
 }
 
 // GetOrderID returns the order that the message at index is about, or zero.
-func (b *PreparedBatch) GetOrderID(index int) receipt.OrderID {
-	if digests := b.getDigests(b.getSummary(index)); len(digests) > 0 {
-		return receipt.OrderID(digests[0])
-	}
-	return receipt.OrderID{}
-}
+func (b *PreparedBatch) GetOrderID(index int) receipt.OrderID { return b.getSummary(index).orderID }
 
-func (b *PreparedBatch) getDigests(summary *messageSummary) []receipt.Digest {
-	return b.arena.digests[summary.digestStart:summary.digestEnd]
-}
-
-func (b *PreparedBatch) getOutputs(summary *messageSummary) preparedOutputs {
-	return b.arena.outputs[summary.outputStart:summary.outputEnd]
-}
-
-// reloadStatement decodes the well-formed message at index into statement.
-func (b *PreparedBatch) reloadStatement(index int, statement *transition.Statement) {
-	digests := b.getDigests(b.getSummary(index))
-	statement.Reload(b.Sender, b.Encoded[index], receipt.OrderID(digests[0]), digests[1:])
-	for _, stepIndex := range b.arena.unsignedSteps[b.firstIndex+index] {
-		statement.Steps[stepIndex].Err = ErrInvalidSignature
+// loadMessage decodes the well-formed message at index into loaded.
+func (b *PreparedBatch) loadMessage(index int, loaded *block.Message) {
+	summary := b.getSummary(index)
+	loaded.Load(b.Sender, b.SenderHeight, &summary.orderID, b.Encoded[index])
+	if summary.isInvalidStatement {
+		loaded.UnsignedSteps = b.arena.unsignedSteps[b.firstIndex+index]
 	}
 }
 
 // VisitObservations calls visit for what an auditor compares in a prepared batch: each
 // state of an Export to this destination, with its version; each Settle to this
-// source, as KindSettle; and each Return. It rarely has to decode a message.
+// source, as KindSettle; and each Return. It decodes only an Export with several states.
 func (b *PreparedBatch) VisitObservations(visit func(kind message.Kind, orderID *receipt.OrderID, exported message.ReceiptVersion)) {
 	for index := range b.Encoded {
-		summary := b.getSummary(index)
-		if summary.isMalformed {
-			continue
-		}
-		orderID := (*receipt.OrderID)(&b.arena.digests[summary.digestStart])
-		switch isExport := summary.isForDestination && summary.kind == message.KindExport; {
+		switch summary := b.getSummary(index); {
+		case summary.isMalformed:
 		case summary.isForSource:
-			visit(message.KindSettle, orderID, message.ReceiptVersion{})
-		case summary.kind == message.KindReturn || (isExport && summary.hasOneState):
-			visit(summary.kind, orderID, message.ReceiptVersion{ID: summary.receiptID, Version: summary.version})
-		case isExport && summary.hasPlan:
-			for _, input := range b.arena.exports[summary.exportIndex].plan.inputs {
-				visit(message.KindExport, orderID, message.ReceiptVersion{ID: input.ID, Version: input.Version})
-			}
-		case isExport:
+			visit(message.KindSettle, &summary.orderID, message.ReceiptVersion{})
+		case summary.kind == message.KindReturn || (summary.isForDestination && summary.hasOneState):
+			visit(summary.kind, &summary.orderID, message.ReceiptVersion{ID: summary.receiptID, Version: summary.version})
+		case summary.isForDestination:
 			work := workspacePool.Get().(*workspace)
-			b.reloadStatement(index, &work.message.Statement)
-			for _, state := range work.message.States {
-				visit(message.KindExport, orderID, message.ReceiptVersion{ID: state.ID, Version: state.Version})
+			b.loadMessage(index, &work.message)
+			for _, exported := range work.message.States {
+				visit(message.KindExport, &summary.orderID, message.ReceiptVersion{ID: exported.ID, Version: exported.Version})
 			}
 			workspacePool.Put(work)
 		}

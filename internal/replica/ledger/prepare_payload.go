@@ -1,9 +1,14 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 
+	"github.com/tevora-clearing/tessera/internal/common/challenge"
+	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/faults"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -14,7 +19,7 @@ func (p *preparer) openPayload(body *requestBody, verify bool) (err error) {
 	switch body.Kind {
 	case message.RequestUpdateManifest:
 		if !verify {
-			body.manifest, err = parseCertifiedManifest(body.Payload)
+			body.manifest, err = state.ParseCertifiedManifest(body.Payload)
 			return err
 		}
 		body.manifest, err = proof.ParseManifest(body.Payload)
@@ -35,11 +40,7 @@ func (p *preparer) openPayload(body *requestBody, verify bool) (err error) {
 	case message.RequestRelay:
 		return p.openRelay(body, verify)
 	case message.RequestAuthorityRelay:
-		statements, err := reclaim.ParseStatements(body.Payload)
-		if err != nil {
-			return err
-		}
-		return p.prepareRelayedStatements(body, statements, verify)
+		return errors.New("only earlier releases relayed the statements of a retired ledger")
 	case message.RequestRetire:
 		retirement, err := proof.ParseRetirement(body.Payload)
 		body.retirement = &retirement
@@ -48,7 +49,8 @@ func (p *preparer) openPayload(body *requestBody, verify bool) (err error) {
 		}
 		return retirement.Verify(p.keyring)
 	case message.RequestReclaim:
-		return p.openReclaim(body)
+		body.strandedIDs, err = reclaim.ParseIDs(body.Payload)
+		return err
 	default:
 		body.accused, err = p.openAccusation(body.Kind, body.Payload, verify)
 		return err
@@ -79,25 +81,51 @@ func (p *preparer) openRelay(body *requestBody, verify bool) error {
 	if err != nil {
 		return err
 	}
-	return p.prepareRelayedStatements(body, reclaim.StripProofs(relay.Statements), verify)
-}
-
-// prepareRelayedStatements sets body.relayed. With verify, each message must be a statement about this issuer's backing.
-func (p *preparer) prepareRelayedStatements(body *requestBody, statements []reclaim.Statement, verify bool) error {
-	var signatures signatureBatch
-	for index, statement := range statements {
-		relayed := new(preparedMessage)
-		err := p.parseMessage(relayed, statement.Author, statement.Message)
-		if verify && (err != nil || !relayed.issuers.Contains(p.id)) {
+	batches := make([]PreparedBatch, len(relay.Statements))
+	for index := range relay.Statements {
+		batches[index] = PreparedBatch{Sender: relay.Statements[index].Author(), Encoded: [][]byte{relay.Statements[index].Message}}
+	}
+	p.PrepareBatches(batches)
+	for index := range batches {
+		if batches[index].getSummary(0).isForIssuer {
+			body.relayed = append(body.relayed, batches[index])
+		} else if verify {
 			return fmt.Errorf("relayed message %d is not a statement about the backing of ledger %d", index, p.id)
 		}
-		if err == nil {
-			p.addExportSignatures(&signatures, relayed, len(body.relayed))
-			body.relayed = append(body.relayed, relayed)
-		}
-	}
-	for _, use := range signatures.takeInvalidUses(p.verifier) {
-		body.relayed[use.inputIndex].Steps[use.stepIndex].Err = ErrInvalidSignature
 	}
 	return nil
+}
+
+// openChallengePayload decodes the payload of a Challenge or Answer request and, with verify, checks it.
+func (p *preparer) openChallengePayload(body *requestBody, verify bool) error {
+	if body.Kind == message.RequestAnswer {
+		answer, err := codec.Parse[challenge.Answer](body.Payload)
+		body.answeredGap = &answer.Gap
+		if err != nil || !verify {
+			return err
+		}
+		return answer.Verify(p.keyring)
+	}
+	submission, err := codec.Parse[challenge.Submission](body.Payload)
+	body.challenge = &submission.Challenge
+	if err != nil || !verify {
+		return err
+	}
+	return submission.Verify(p.keyring, p.verifyAuditor)
+}
+
+// openContradiction decodes the payload of a Contradiction request and, with verify, checks its proofs.
+func (p *preparer) openContradiction(body *requestBody, verify bool) error {
+	contradiction, err := codec.Parse[challenge.Contradiction](body.Payload)
+	if err != nil {
+		return err
+	}
+	if holder := contradiction.Witness.Certified.Header.Ledger; holder != p.id {
+		return fmt.Errorf("the witness is an event of ledger %d, expected %d", holder, p.id)
+	}
+	body.contradiction, err = faults.NewContradiction(&contradiction)
+	if err != nil || !verify {
+		return err
+	}
+	return contradiction.VerifyProofs(p.keyring)
 }

@@ -5,7 +5,9 @@ import (
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
-	"github.com/tevora-clearing/tessera/internal/common/transition"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/block"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/faults"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/issuer"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -35,8 +37,8 @@ type PreparedRequest struct {
 	body          *requestBody
 	firstInputID  receipt.ID
 	highestLedger label.LedgerID // that an order or a policy names
-	// firstStepDigests are the state digest and the transit digest of a single transfer.
-	firstStepDigests [2]receipt.Digest
+	// isForIssuer means that an order has this ledger's backing.
+	isForIssuer bool
 	// selector has the hashes of a basket's items, and no Order.
 	selector *receipt.ItemSelector
 }
@@ -44,24 +46,21 @@ type PreparedRequest struct {
 // requestBody is a request with everything that can be computed without state.
 type requestBody struct {
 	message.Request
-	issued   []issuedState
+	issuance *issuer.Issuance
 	numbers  []string // of migrated warrants
 	accused  label.LedgerID
-	relayed  []*preparedMessage
+	// relayed has a batch of one message for each statement.
+	relayed  []PreparedBatch
 	manifest *proof.Manifest
+
+	cancelledID receipt.OrderID
 
 	challenge     *challenge.Challenge
 	answeredGap   *challenge.Gap
-	contradiction *preparedContradiction
+	contradiction *faults.Contradiction
 
-	retirement *proof.Retirement
-	preimages  []preparedPreimage
-}
-
-type issuedState struct {
-	state   *receipt.State
-	digest  receipt.Digest
-	warrant warrantHashes
+	retirement  *proof.Retirement
+	strandedIDs []receipt.ID
 }
 
 var orderBody = &requestBody{Request: message.Request{Kind: message.RequestOrder}}
@@ -85,9 +84,7 @@ func (p *preparer) prepareRequests(encoded [][]byte, verify bool, verifier signi
 	requests := make([]PreparedRequest, len(encoded))
 	work := workspacePool.Get().(*workspace)
 	defer workspacePool.Put(work)
-	storeDigests := func(index int, digests *transition.TransferDigests) {
-		requests[index].ID, requests[index].firstStepDigests = digests.OrderID, [2]receipt.Digest{digests.Input, digests.Transit}
-	}
+	storeID := func(index int, id receipt.OrderID) { requests[index].ID = id }
 	for index := range requests {
 		request, decoded := &requests[index], &work.request
 		request.Encoded, request.body = encoded[index], orderBody
@@ -112,11 +109,11 @@ func (p *preparer) prepareRequests(encoded [][]byte, verify bool, verifier signi
 			request.Err = p.addRequestSignatures(&work.signatures, request.ID, decoded, index)
 		}
 		if isTransfer {
-			work.hasher.AddTransfer(p.genesis.Network, &decoded.Order, nil, nil)
-			work.deferTransfer(index, itemStart, storeDigests)
+			work.hasher.AddTransfer(p.genesis.Network, &decoded.Order, nil)
+			work.deferTransfer(index, itemStart, storeID)
 		}
 	}
-	work.hashTransfers(storeDigests)
+	work.hashTransfers(storeID)
 	items := work.signatures.items
 	for _, use := range work.signatures.takeInvalidUses(verifier) {
 		request := &requests[use.inputIndex]
@@ -132,20 +129,25 @@ func (p *preparer) prepareRequest(request *PreparedRequest, decoded *message.Req
 	}
 	switch body, order := request.body, &decoded.Order; {
 	case body.Kind == message.RequestOrder:
-		if countInputs(order, p.id) == 0 {
+		if block.CountInputs(order, p.id) == 0 {
 			return fmt.Errorf("%w: the order's sources are %v, this is ledger %d", ErrWrongLedger, order.Sources(), p.id)
 		}
 		request.firstInputID, request.highestLedger = order.Items[0].Inputs[0].ID, order.Header.Destination
 		for _, input := range order.Inputs {
 			request.highestLedger = max(request.highestLedger, input.Source)
 		}
+		for named := range order.Header.Issuers.All() {
+			request.highestLedger, request.isForIssuer = max(request.highestLedger, named), request.isForIssuer || named == p.id
+		}
 	case body.Ledger != p.id:
 		return fmt.Errorf("%w: its ledger is %d, this is ledger %d", ErrWrongLedger, body.Ledger, p.id)
 	case body.Kind == message.RequestIssue:
-		body.prepareIssue(request.ID)
+		body.issuance = issuer.NewIssuance(request.ID, &body.Request)
+	case body.Kind == message.RequestCancel:
+		body.cancelledID = body.CancelledOrder.ComputeID(p.genesis.Network)
 	case body.Kind == message.RequestSetPolicy:
-		for source := range body.Policy.AcceptedSources.All() {
-			request.highestLedger = max(request.highestLedger, source)
+		for accepted := range body.Policy.AcceptedSources.All() {
+			request.highestLedger = max(request.highestLedger, accepted)
 		}
 	case body.Kind.HasPayload():
 		if err := p.openPayload(body, verify); err != nil {
@@ -153,14 +155,6 @@ func (p *preparer) prepareRequest(request *PreparedRequest, decoded *message.Req
 		}
 	}
 	return nil
-}
-
-func (b *requestBody) prepareIssue(id receipt.OrderID) {
-	states := b.ComputeIssuedStates(id)
-	b.issued = make([]issuedState, len(states))
-	for index := range states {
-		b.issued[index] = issuedState{&states[index], states[index].Digest(), hashWarrantNumber(b.Warrants[index].Number)}
-	}
 }
 
 // addRequestSignatures adds the signatures that a request needs at this ledger to batch.
@@ -176,18 +170,23 @@ func (p *preparer) addRequestSignatures(batch *signatureBatch, id receipt.OrderI
 	if body.Kind == message.RequestRedeem {
 		addSignature(&body.Input.Owner, &body.OwnerSignature)
 	}
-	var isAdded [receipt.MaxInputs]bool
+	if body.Kind == message.RequestCancel {
+		addSignature(&body.Signer, &body.OwnerSignature)
+	}
+	isAdded := append(make([]bool, 0, 16), make([]bool, len(body.Signatures))...)
 	for _, input := range body.Order.Inputs {
 		if input.Source != p.id {
 			continue
 		}
-		index := message.FindSignature(body.Signatures, &input.Owner)
-		if index < 0 {
-			return fmt.Errorf("%w: owner %v of receipt %v has not signed the order", ErrInvalidSignature, input.Owner, input.ID)
-		}
-		if !isAdded[index] {
-			isAdded[index] = true
-			addSignature(&input.Owner, &body.Signatures[index].Signature)
+		for key := range input.Signers {
+			index := message.FindSignature(body.Signatures, key)
+			if index < 0 {
+				return fmt.Errorf("%w: owner or named signer %v of receipt %v has not signed the order", ErrInvalidSignature, *key, input.ID)
+			}
+			if !isAdded[index] {
+				isAdded[index] = true
+				addSignature(key, &body.Signatures[index].Signature)
+			}
 		}
 	}
 	return nil

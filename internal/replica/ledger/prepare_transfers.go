@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"github.com/tevora-clearing/tessera/internal/common/transition"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // maxUnhashedTransfers keeps the inputs of the hasher in the first-level cache.
@@ -14,24 +14,24 @@ type unhashedTransfer struct {
 	itemStart, itemEnd int
 }
 
-// digestStore gives the request or message at inputIndex its digests.
-type digestStore func(inputIndex int, digests *transition.TransferDigests)
+// idStore gives the request or message at inputIndex its order ID.
+type idStore func(inputIndex int, id receipt.OrderID)
 
 // deferTransfer records the hasher's latest transfer, whose signatures start at itemStart.
-func (w *workspace) deferTransfer(inputIndex, itemStart int, storeDigests digestStore) {
+func (w *workspace) deferTransfer(inputIndex, itemStart int, storeID idStore) {
 	w.unhashed = append(w.unhashed, unhashedTransfer{inputIndex, itemStart, len(w.signatures.items)})
 	if len(w.unhashed) == maxUnhashedTransfers {
-		w.hashTransfers(storeDigests)
+		w.hashTransfers(storeID)
 	}
 }
 
-func (w *workspace) hashTransfers(storeDigests digestStore) {
-	digests := w.hasher.ComputeDigests()
+func (w *workspace) hashTransfers(storeID idStore) {
+	ids := w.hasher.ComputeIDs()
 	for index, transfer := range w.unhashed {
 		for itemIndex := transfer.itemStart; itemIndex < transfer.itemEnd; itemIndex++ {
-			w.signatures.items[itemIndex].Digest = digests[index].OrderID
+			w.signatures.items[itemIndex].Digest = ids[index]
 		}
-		storeDigests(transfer.inputIndex, &digests[index])
+		storeID(transfer.inputIndex, ids[index])
 	}
 	w.unhashed = w.unhashed[:0]
 }

@@ -1,92 +1,37 @@
 package ledger
 
 import (
-	"bytes"
-	"slices"
-
-	"github.com/tevora-clearing/tessera/internal/common/reclaim"
-	"github.com/tevora-clearing/tessera/internal/replica/table"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/block"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// RetiredLedgers returns the ledgers that this ledger has sealed.
-func (l *Ledger) RetiredLedgers() label.Set {
-	l.refreshCache()
-	return l.retired
-}
-
-// GetRetirement returns the encoded proof.Retirement of one of RetiredLedgers or of this ledger, or nil.
-func (l *Ledger) GetRetirement(retired label.LedgerID) []byte {
-	encoded, _ := l.retirements.Get([]byte{byte(retired)})
-	return bytes.Clone(encoded)
-}
-
-// GetRetirementProgress answers reclaim.QueryProgress. In a dry run, retired has a ledger that is not sealed.
-func (l *Ledger) GetRetirementProgress(retired label.Set) reclaim.Progress {
-	progress := reclaim.Progress{Seals: l.loadSeals(), Clocks: map[label.LedgerID]receipt.Timestamp{}, KeepsExports: l.RulesVersion() >= rulesVersion3}
-	progress.EarlierSeals = decodeSet(l.getSetting(settingEarlierSeals))
-	for ledger := range retired.All() {
-		progress.Clocks[ledger], _ = l.ChannelProgress(ledger)
-	}
-	l.parkedSteps.Scan(0, func(key, value []byte) bool {
-		if message.Kind(key[0]) == message.KindExport {
-			l.step.decode(value)
-			progress.HasParkedExport = retired.Contains(l.step.holder) && !l.faulty.Contains(l.step.author) && l.isPending(l.step.produced[0])
-		}
-		return !progress.HasParkedExport
-	})
-	return progress
-}
-
-func (l *Ledger) loadSeals() reclaim.Seals {
-	seals := reclaim.Seals{}
-	for retired := range l.RetiredLedgers().All() {
-		senders := l.getSealSenders(retired)
-		if !l.hasDeferredStatements(retired) {
-			senders.Add(l.id)
-		}
-		seals[retired] = senders
-	}
-	return seals
-}
-
-func (l *Ledger) getSealSenders(retired label.LedgerID) label.Set {
-	value, _ := l.sealSenders.Get([]byte{byte(retired)})
-	return decodeSet(value)
-}
-
-func (l *Ledger) handleRetire(id receipt.OrderID, retirement *proof.Retirement) {
-	l.maybeSealLedger(retirement)
-	l.completeRequest(&message.Event{Kind: message.EventRelayed, ID: id})
-}
-
 // maybeApplyOwnRetirement precedes the other inputs of a block. The first block after an
 // outage can also have orders that would be void, because the others have already sealed this ledger.
 func (l *Ledger) maybeApplyOwnRetirement(requests []PreparedRequest) {
-	for index := 0; l.rulesVersion >= rulesVersion3 && index < len(requests); index++ {
-		request := &requests[index]
-		isOwn := request.Err == nil && request.body.Kind == message.RequestRetire && request.body.retirement.Declaration.Ledger == l.id
-		if isOwn && l.CheckRequest(request, l.block.Time) == nil {
-			l.handleRequest(request)
-			l.drainLocalWork()
+	for index := range requests {
+		if request := &requests[index]; request.Err == nil && request.body.Kind == message.RequestRetire && request.body.retirement.Declaration.Ledger == l.id {
+			l.applyRequest(request)
 		}
 	}
 }
 
 // handleSealed records the sender, and seals the ledger here too. Only a sender's first
 // message about a ledger is verified, which is deterministic because it needs only the manifest.
-func (l *Ledger) handleSealed(sealed *preparedMessage) {
-	senders := l.getSealSenders(sealed.Accused)
-	if l.rulesVersion < rulesVersion2 || senders.Contains(sealed.Author) {
+func (l *Ledger) handleSealed(sealed *block.Message) {
+	isNew := l.context.AddSealSender(sealed.Accused, sealed.Author)
+	if !isNew {
 		return
 	}
-	senders.Add(sealed.Author)
-	l.sealSenders.Put([]byte{byte(sealed.Accused)}, senders.AppendTo(nil))
+	if l.context.Retired.Contains(sealed.Accused) {
+		l.issuer.ScheduleRegistryScan()
+		return
+	}
 	retirement, err := proof.ParseRetirement(sealed.Payload)
-	if err == nil && !l.retired.Contains(sealed.Accused) && retirement.Verify(proof.NewKeyring(l.manifest, l.verifier)) == nil {
+	if err == nil && retirement.Verify(proof.NewKeyring(l.context.Manifest, l.verifier)) == nil {
 		l.maybeSealLedger(&retirement)
 	}
 }
@@ -94,89 +39,65 @@ func (l *Ledger) handleSealed(sealed *preparedMessage) {
 // maybeSealLedger ends every wait for the ledger of a verified retirement. A ledger that
 // learns of its own becomes faulty, and settles nothing more.
 func (l *Ledger) maybeSealLedger(retirement *proof.Retirement) {
-	retired := retirement.Declaration.Ledger
-	if hasKey(l.retirements, []byte{byte(retired)}) {
+	context, retired := l.context, retirement.Declaration.Ledger
+	if context.GetRetirement(retired) != nil {
 		return
 	}
-	if !l.faulty.Contains(retired) {
-		request := &message.Request{Kind: message.RequestDeclareFaulty, Ledger: l.id, Payload: retirement.Declaration.AppendTo(nil)}
-		l.recordFault(retired, request)
-		l.announceFault(receipt.OrderID{}, retired, request)
+	if !context.Faulty.Contains(retired) {
+		l.faults.RecordFault(receipt.OrderID{}, retired, &message.Request{Kind: message.RequestDeclareFaulty, Ledger: l.id, Payload: retirement.Declaration.AppendTo(nil)})
 	}
+	context.PutRetirement(retirement)
+	l.destination.QueueAllOrders()
 	if retired == l.id {
-		if l.rulesVersion >= rulesVersion3 {
-			l.retirements.Put([]byte{byte(retired)}, retirement.AppendTo(nil))
-			l.refuseOrdersFrom(l.knownLedgers, message.ReasonDestinationFaulty)
-		}
 		return
 	}
-	l.retired.Add(retired)
-	l.block.Unresponsive.Add(retired)
-	l.settings.Put([]byte{settingRetired}, l.retired.AppendTo(nil))
-	l.retirements.Put([]byte{byte(retired)}, retirement.AppendTo(nil))
-
-	l.refuseOrdersFrom(label.NewSet(retired), message.ReasonSourceFaulty)
-	namesRetired := func(value []byte) bool { return label.LedgerID(value[0]) == retired }
-	for _, orderID := range selectKeys(l.openExports, namesRetired) {
-		l.keepSealedExport(receipt.OrderID(orderID))
-		l.handleSettle(retired, receipt.OrderID(orderID))
-	}
-	for _, orderID := range selectKeys(l.preparedSettles, namesRetired) {
-		l.discardPreparedSettle((*receipt.OrderID)(orderID))
-	}
-	for _, key := range selectKeys(l.relayedStepAuthors, namesRetired) {
-		l.relayedStepAuthors.Delete(key)
-	}
-	l.removeRetiredIssuer(retired)
-	l.releaseCopyPin(retired)
-	l.releasePinsOfRetiredIssuers()
-	l.queueUnconfirmedOrders(0)
-	l.sendSealed(label.NewSet(retired), l.knownLedgers)
+	context.Block.Unresponsive.Add(retired)
+	l.source.DropExports(retired)
+	context.ReleasePinsOfRetiredIssuers()
+	l.issuer.ScheduleRegistryScan()
+	l.queueSeals(label.NewSet(retired))
 }
 
-// isRetired reports whether this ledger has committed its own retirement under rulesVersion3 or later.
-func (l *Ledger) isRetired() bool {
-	return l.faulty.Contains(l.id) && hasKey(l.retirements, []byte{byte(l.id)})
+// queueSeals makes this ledger send a Sealed for each of retired to all ledgers.
+func (l *Ledger) queueSeals(retired label.Set) {
+	if !retired.IsEmpty() {
+		l.context.PutLedgerSet(state.SettingUnsentSeals, l.context.GetLedgerSet(state.SettingUnsentSeals).Union(retired))
+	}
 }
 
-func (l *Ledger) refuseOrdersFrom(sources label.Set, reason message.Reason) {
-	l.demotePendingOrders(l.block.Time)
-	for _, key := range selectKeys(l.waitingOrders, func(value []byte) bool { return decodeWaitingOrder(value).sources.Intersects(sources) }) {
-		if !l.orderDecisions.hasDecision((*receipt.OrderID)(key)) {
-			waiting, _ := l.loadWaitingOrder(receipt.OrderID(key))
-			l.refuseOrder(receipt.OrderID(key), &waiting, refusal{reason: reason})
+// resolveRetirements ends a block. The Sealed that this ledger sends to itself can enable further rules.
+func (l *Ledger) resolveRetirements() {
+	if l.context.Retired.IsEmpty() {
+		return
+	}
+	l.context.BeginPhase()
+	for hasWork := true; hasWork; {
+		l.issuer.ResolveRetirements()
+		l.drainLocalWork()
+		if !l.issuer.NeedsResolution() {
+			l.sendSeals()
+			l.drainLocalWork()
+		}
+		hasWork = l.issuer.NeedsResolution()
+		if hasWork && l.context.IsOverBudget() {
+			l.issuer.DeferResolution()
+			return
 		}
 	}
 }
 
-// hasDeferredStatements delays this ledger's seal of author, because a Reclaim relies on the seal following their effects.
-func (l *Ledger) hasDeferredStatements(author label.LedgerID) bool {
-	return l.getLedgerCounter(settingDeferredStatements, author) > 0
-}
-
-func (l *Ledger) sendSealed(retiredLedgers, receivers label.Set) {
-	receivers.Remove(l.id)
-	for retired := range retiredLedgers.All() {
-		if l.hasDeferredStatements(retired) {
+// sendSeals withholds a Sealed while the budget defers a Return or Restore that answers the retired ledger, because it must follow them.
+func (l *Ledger) sendSeals() {
+	context := l.context
+	unsent := context.GetLedgerSet(state.SettingUnsentSeals)
+	for retired := range unsent.All() {
+		if context.GetLedgerCounter(state.SettingDeferredStatements, retired) > 0 {
 			continue
 		}
-		sealed := message.Message{Kind: message.KindSealed, Accused: retired, Payload: l.GetRetirement(retired)}
-		for receiver := range receivers.All() {
-			l.sendMessage(receiver, &sealed, true)
+		sealed := message.Message{Kind: message.KindSealed, Accused: retired, Payload: context.GetRetirement(retired)}
+		for receiver := range context.Known.All() {
+			context.SendMessage(receiver, &sealed, true)
 		}
+		context.PutLedgerSet(state.SettingUnsentSeals, context.GetLedgerSet(state.SettingUnsentSeals).Subtract(label.NewSet(retired)))
 	}
-}
-
-// selectKeys returns the sorted keys of the records, in memory or spilled, whose values isSelected accepts.
-func selectKeys(source *table.Table, isSelected func(value []byte) bool) (keys [][]byte) {
-	visit := func(key, value []byte) bool {
-		if isSelected(value) {
-			keys = append(keys, bytes.Clone(key))
-		}
-		return true
-	}
-	source.Scan(0, visit)
-	source.ScanSpilled(nil, visit)
-	slices.SortFunc(keys, bytes.Compare)
-	return keys
 }

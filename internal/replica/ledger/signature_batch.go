@@ -1,6 +1,8 @@
 package ledger
 
-import "github.com/tevora-clearing/tessera/signing"
+import (
+	"github.com/tevora-clearing/tessera/signing"
+)
 
 // signatureBatch collects signatures for one call of the verifier.
 type signatureBatch struct {

@@ -1,17 +1,16 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"math"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/block"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
-	deadlineResolution  = 250 * time.Millisecond
-	retentionResolution = time.Second
 	// IdlePruningInterval is how often pruning causes blocks on an otherwise idle ledger.
 	IdlePruningInterval = 30 * time.Second
 	// A block prunes up to basePruningLimit records plus prunedPerInput for
@@ -21,38 +20,12 @@ const (
 	idlePruningLimit = 32 << 10
 )
 
-type timerKind byte
-
-// The timer kinds, with their arguments.
-const (
-	timerWaitingOrder      timerKind = iota // order ID
-	timerDispute                            // postponement count, StepKey
-	timerTick                               // destination
-	timerRequestDecision                    // request ID
-	timerOrderDecision                      // order ID, the sources that exported
-	timerEarlyConfirm                       // key of the record
-	timerStepCheck                          // stepCheck
-	timerWaitingOrderScan                   // scan cursor
-	timerChallengeCheck                     // height that opened the challenge, its key
-	timerPendingSweep                       // none
-	timerRequestGroup                       // end of a group of requestDecisions
-	timerOrderGroup                         // end of a group of orderDecisions
-	timerAnsweredGap                        // key in answeredGaps
-	timerHeldReturn                         // heldReturn
-	timerReadyStep                          // StepKey
-	timerDeferredStatement                  // author, then the kind and argument of another timer
-	timerDeferredReturn                     // key in heldExports
-	timerUnconfirmedLabel                   // key in unconfirmedLabels
-	timerIssuerCheck                        // order ID
-)
-
 // NextTimer returns the earliest block time at which a block without inputs has
 // work to do, or receipt.Never.
 func (l *Ledger) NextTimer() receipt.Timestamp {
-	l.refreshCache()
-	next := l.deadlines.getNextDueTime()
-	if due := l.retention.getNextDueTime(); due != receipt.Never {
-		next = min(next, roundUpTime(due, receipt.Timestamp(IdlePruningInterval.Microseconds())))
+	next := l.context.Deadlines.GetNextDueTime()
+	if due := l.context.Retention.GetNextDueTime(); due != receipt.Never {
+		next = min(next, state.RoundUpTime(due, receipt.Timestamp(IdlePruningInterval.Microseconds())))
 	}
 	return next
 }
@@ -62,72 +35,70 @@ func (l *Ledger) fireTimers(inputCount int) {
 	if inputCount > 0 {
 		pruningLimit = basePruningLimit + prunedPerInput*inputCount
 	}
-	l.prunedDecisionCount = 0
-	l.fireQueueTimers(&l.deadlines, math.MaxInt)
-	l.fireQueueTimers(&l.retention, pruningLimit)
-	l.deadlines.flushTimers(l.block.Height)
-	l.retention.flushTimers(l.block.Height)
+	l.fireQueueTimers(&l.context.Deadlines, math.MaxInt)
+	l.fireQueueTimers(&l.context.Retention, pruningLimit)
+	l.destination.SendForgets()
 }
 
 // fireQueueTimers handles the due timers of queue. It starts no further batch after limit timers.
-func (l *Ledger) fireQueueTimers(queue *timerQueue, limit int) {
-	l.stepCheckCount, l.workBytes = 0, 0
+func (l *Ledger) fireQueueTimers(queue *state.TimerQueue, limit int) {
+	context := l.context
+	context.BeginPhase()
+	l.issuer.ResetStepChecks()
 	// After an overflow error the queue may not shrink, and the block cannot commit.
-	for limit > 0 && l.stepCheckCount < maxBlockStepChecks && !l.isOverBudget() && l.store.Err() == nil && queue.getNextDueTime() <= l.block.Time {
-		batch := queue.popBatch()
-		l.prefetchTimers(batch)
-		for kind, argument := range batch.iterateTimers {
-			l.handleTimer(kind, argument, batch.due)
+	for limit > 0 && l.issuer.HasStepChecksLeft() && !context.IsOverBudget() && context.Store.Err() == nil && queue.GetNextDueTime() <= context.Block.Time {
+		batch := queue.PopBatch()
+		for kind, argument := range batch.IterateTimers {
+			l.handleTimer(kind, argument, batch.Due)
+			l.drainLocalWork()
 			limit--
 		}
 	}
 }
 
-func (l *Ledger) handleTimer(kind timerKind, argument []byte, due receipt.Timestamp) {
-	switch kind {
-	case timerWaitingOrder:
-		l.chargeWork(timerWorkBytes)
-		l.evaluateWaitingOrder(receipt.OrderID(argument))
-	case timerIssuerCheck:
-		l.chargeWork(timerWorkBytes)
-		l.handleIssuerCheck(receipt.OrderID(argument))
-	case timerHeldReturn:
-		l.chargeWork(timerWorkBytes)
-		l.returnHeldExport(decodeHeldReturn(argument))
-	case timerDeferredStatement:
-		l.handleDeferredStatement(argument, due)
-	case timerDeferredReturn:
-		l.chargeWork(timerWorkBytes)
-		l.handleDeferredReturn(argument)
-	case timerReadyStep:
-		l.readySteps = append(l.readySteps, argument...)
-		l.retryReadySteps()
-	case timerWaitingOrderScan:
-		l.queueUnconfirmedOrders(binary.BigEndian.Uint64(argument))
-	case timerPendingSweep:
-		l.sweepPendingOrders()
-	case timerDispute:
-		l.maybeDisputeStep(argument, due)
-	case timerStepCheck:
-		l.checkParkedStep(argument, due)
-	case timerChallengeCheck:
-		l.checkChallenge(argument)
-	case timerAnsweredGap:
-		l.maybeDeleteAnsweredGap(argument)
-	case timerTick:
-		l.maybeSendTick(label.LedgerID(argument[0]))
-	case timerRequestDecision:
-		l.requestDecisions.individual.Delete(argument)
-	case timerRequestGroup:
-		l.maybePruneDecisionGroup(&l.requestDecisions, kind, argument)
-	case timerOrderGroup:
-		l.maybePruneDecisionGroup(&l.orderDecisions, kind, argument)
-	case timerOrderDecision:
-		l.maybePruneOrderDecision(argument)
-	case timerUnconfirmedLabel:
-		l.unconfirmedLabels.Delete(argument)
-	case timerEarlyConfirm:
-		l.earlyConfirms.Delete(argument)
+func (l *Ledger) handleTimer(kind state.TimerKind, argument []byte, due receipt.Timestamp) {
+	switch context := l.context; kind {
+	case state.TimerOrderCheck:
+		l.destination.CheckOrder(argument)
+	case state.TimerReadyOrder:
+		l.destination.EvaluateOrder((*receipt.OrderID)(argument))
+	case state.TimerHeldReturn:
+		context.ChargeWork(block.RecordWorkBytes)
+		l.destination.HandleHeldReturn(argument)
+	case state.TimerOrderGroup:
+		l.destination.PruneDecisionGroup(argument)
+	case state.TimerOrderDecision:
+		l.destination.MaybePruneDecision(argument)
+	case state.TimerForget:
+		l.destination.MaybeForgetOrder(argument)
+	case state.TimerDeferredReturn:
+		context.ChargeWork(block.RecordWorkBytes)
+		l.source.HandleDeferredReturn(argument)
+	case state.TimerTick:
+		l.source.MaybeSendTick(label.LedgerID(argument[0]))
+	case state.TimerReadyStep:
+		l.issuer.HandleReadyStep(argument)
+	case state.TimerStepCheck:
+		l.issuer.CheckParkedStep(argument, due)
+	case state.TimerDigestCleanup:
+		l.issuer.DeleteOwnDigests()
+	case state.TimerChallengeCheck:
+		l.faults.CheckChallenge(argument)
+	case state.TimerAnsweredGap:
+		l.faults.MaybeDeleteAnsweredGap(argument)
+	case state.TimerUnconfirmedLabel:
+		l.faults.DeleteUnconfirmedLabel(argument)
+	case state.TimerDeferredStatement:
+		l.handleTimer(state.TimerKind(argument[1]), argument[2:], due)
+		context.AddToLedgerCounter(state.SettingDeferredStatements, label.LedgerID(argument[0]), -1)
+	case state.TimerRequestGroup:
+		context.MaybePruneDecisionGroup(&context.RequestDecisions, kind, argument, nil)
+	case state.TimerRequestDecision:
+		context.RequestDecisions.DeleteIndividualDecision(argument)
+	case state.TimerRegistrationGroup:
+		context.MaybePruneDecisionGroup(&context.Registrations, kind, argument, nil)
+	case state.TimerRegistration:
+		context.Registrations.DeleteIndividualDecision(argument)
+	default:
 	}
-	l.drainLocalWork()
 }

@@ -1,0 +1,39 @@
+package block
+
+import (
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
+	"github.com/tevora-clearing/tessera/label"
+)
+
+// A small input can release much stored work, such as a ConfirmExport that settles a waiting order. So a
+// block's batches, its requests, its timers and its retirements each have a budget. Past it, the work
+// that can exceed the size of its input is deferred to the next block.
+const (
+	// maxPhaseWorkBytes counts the events and messages emitted, and the stored orders and steps processed.
+	maxPhaseWorkBytes = 8 << 20
+	// RecordWorkBytes is charged for the table operations of one order or record.
+	RecordWorkBytes = 128
+)
+
+// BeginPhase starts a new budget.
+func (c *Context) BeginPhase() { c.workBytes = 0 }
+
+// ChargeWork counts byteCount toward the budget.
+func (c *Context) ChargeWork(byteCount int) { c.workBytes += byteCount }
+
+// GetRemainingBudget returns the bytes that the phase may still use, which can be negative.
+func (c *Context) GetRemainingBudget() int { return maxPhaseWorkBytes - c.workBytes }
+
+// IsOverBudget reports whether deferrable work must wait for the next block.
+func (c *Context) IsOverBudget() bool { return c.GetRemainingBudget() <= 0 }
+
+// DeferWork sets a timer that is already due. It follows all others that are, so a backlog starves none of them.
+func (c *Context) DeferWork(kind state.TimerKind, argument []byte) {
+	c.Deadlines.AddTimer(c.Block.Time.Add(-state.DeadlineResolution), kind, argument)
+}
+
+// DeferStatement is DeferWork for a statement of author. It also delays this ledger's Sealed for author.
+func (c *Context) DeferStatement(author label.LedgerID, kind state.TimerKind, argument []byte) {
+	c.AddToLedgerCounter(state.SettingDeferredStatements, author, 1)
+	c.DeferWork(state.TimerDeferredStatement, append([]byte{byte(author), byte(kind)}, argument...))
+}

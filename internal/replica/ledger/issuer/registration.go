@@ -1,0 +1,136 @@
+package issuer
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/block"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// HandleSettleNotice applies the short form of a Settle. One that finds no complete reservation has no effect,
+// because an honest destination sends it only after this issuer's ConfirmExport.
+func (r *Rules) HandleSettleNotice(author label.LedgerID, orderID *receipt.OrderID) {
+	reserved := r.loadReservation(orderID)
+	switch {
+	case len(reserved.inputs) == 0:
+		r.applyPreparedSettle(author, orderID)
+		if r.relayedSteps.Len() > 0 {
+			key := makeStepKey(message.KindSettle, *orderID)
+			if value, found := r.relayedSteps.Get(key[:]); found && label.LedgerID(value[0]) == author {
+				r.relayedSteps.Delete(key[:])
+			}
+		}
+	case reserved.destination != author:
+	case reserved.hasPartialOutputs || !r.settleReservation(reserved):
+		r.Output.AddIndexKey(indexkey.ForOrder(*orderID)) // It can be evidence.
+	}
+	r.retryReadySteps()
+}
+
+func (r *Rules) applySettle(s *step, reserved *reservation) bool {
+	// A Settle that has overtaken the Export of a default order is a lie. It must not overturn what the retirement has refused.
+	isVoid := r.Retired.Contains(s.author) && s.outline.mode != receipt.ModeFast
+	hasSameInputs := slices.EqualFunc(reserved.inputs, s.positions, func(input reservedInput, position receipt.Position) bool { return input.position == position })
+	if isVoid || !hasSameInputs || !reserved.isComplete() {
+		return false
+	}
+	r.outputs = appendDecodedStates(r.outputs[:0], s.outputs)
+	return r.registerOutputs(reserved, r.outputs)
+}
+
+// settleReservation registers the outputs that follow from the reservation alone, and reports whether it could.
+func (r *Rules) settleReservation(reserved *reservation) bool {
+	if !reserved.isComplete() {
+		return false
+	}
+	r.outputs = r.outputs[:0]
+	for index := range reserved.inputs {
+		r.outputs = appendDecodedStates(r.outputs, reserved.inputs[index].outputs)
+		if index == 0 || reserved.inputs[index].position.Item != reserved.inputs[index-1].position.Item {
+			continue
+		}
+		merged, share := &r.outputs[len(r.outputs)-2], &r.outputs[len(r.outputs)-1]
+		total, carry := bits.Add64(merged.Backing[0].Quantity, share.Backing[0].Quantity, 0)
+		if carry != 0 || merged.Kind != share.Kind {
+			return false
+		}
+		merged.Backing[0].Quantity, r.outputs = total, r.outputs[:len(r.outputs)-1]
+	}
+	return r.registerOutputs(reserved, r.outputs)
+}
+
+func appendDecodedStates(states []receipt.State, encoded []byte) []receipt.State {
+	for offset := 0; offset < len(encoded); {
+		states = state.ExtendSlice(states)
+		var err error
+		offset, err = states[len(states)-1].DecodeAt(encoded, offset)
+		state.CheckStoredValue("reserved output", err)
+	}
+	return states
+}
+
+// registerOutputs replaces all the inputs of a complete reservation by outputs, or reports false and changes nothing.
+func (r *Rules) registerOutputs(reserved *reservation, outputs []receipt.State) bool {
+	for index := range outputs {
+		// Only a hash collision between two orders of one signer gives a new ID that has an entry.
+		if output := &outputs[index]; output.Version == 0 && r.hasEntry(&output.ID) {
+			return false
+		}
+	}
+	for index := range reserved.inputs {
+		input := &reserved.inputs[index]
+		if reserved.mode == receipt.ModeFast {
+			r.confirmFastOutputs(reserved, input)
+		}
+		if isTransferred := receipt.ID(input.outputs) == input.id; !isTransferred {
+			r.entries.DeleteRecord(input.id[:])
+		}
+	}
+	for index := range outputs {
+		r.registerState(&outputs[index])
+		if outputs[index].Version == 0 {
+			r.Output.AddIndexKey(indexkey.ForReceipt(outputs[index].ID))
+		}
+	}
+	reserved.inputs, reserved.isModified = reserved.inputs[:0], true
+	if reserved.destination == r.ID {
+		return true // Its EventSettled is in the same block.
+	}
+	r.RecordRegistration(&reserved.orderID)
+	r.EmitEvent(&message.Event{
+		Kind: message.EventRegistered, ID: reserved.orderID, Ledger: reserved.destination, Ledgers: reserved.issuers,
+		OutputsHash: receipt.HashRegisteredOutputs(outputs, r.ID),
+	})
+	if keepers := block.SelectKeepingIssuers(reserved.issuers, reserved.destination, reserved.mode); !keepers.IsEmpty() {
+		keepers.Remove(r.ID)
+		r.valueBuffer = keepers.AppendTo(append(r.valueBuffer[:0], byte(reserved.destination)))
+		r.settlements.Put(reserved.orderID[:], r.valueBuffer)
+	}
+	return true
+}
+
+// confirmFastOutputs is needed if the destination has settled before this issuer's ConfirmExport arrived.
+func (r *Rules) confirmFastOutputs(reserved *reservation, input *reservedInput) {
+	if reserved.destination == r.ID {
+		return
+	}
+	transit := r.computeTransit(reserved, input)
+	for offset := 0; offset < len(input.outputs); {
+		offset, _ = r.entry.state.DecodeAt(input.outputs, offset) // This ledger has encoded it.
+		r.notifyHolder(reserved.destination, message.KindConfirm, &reserved.orderID, &r.entry.state.ID, &transit, false)
+	}
+}
+
+// HandleForget deletes the kept settlements that their destination lists.
+func (r *Rules) HandleForget(forget *block.Message) {
+	for orderID := range slices.Chunk(forget.OrderIDs, state.OrderIDSize) {
+		if value, found := r.settlements.Get(orderID); found && label.LedgerID(value[0]) == forget.Author {
+			r.settlements.Delete(orderID)
+		}
+	}
+}

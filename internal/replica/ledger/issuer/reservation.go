@@ -1,0 +1,171 @@
+package issuer
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// inputPhase is how far an order has taken one input.
+type inputPhase byte
+
+const (
+	inputReserved inputPhase = iota
+	// inputDeclined is exported under an order that this issuer never settles.
+	inputDeclined
+	// inputReturning has been returned, and is not yet restored by its source.
+	inputReturning
+)
+
+// maxReservedOutputBytes exceeds the outputs of every valid order. The partial Exports of an invalid one can each be valid.
+const maxReservedOutputBytes = 4 << 20
+
+// orderOutline is what an issuer keeps of an order's header.
+type orderOutline struct {
+	destination label.LedgerID
+	mode        receipt.Mode
+	issuers     label.Set
+	// inputCount counts the inputs with this issuer's backing, from all sources.
+	inputCount int
+}
+
+func (o *orderOutline) appendTo(buffer []byte) []byte {
+	return codec.AppendCount(o.issuers.AppendTo(append(buffer, byte(o.destination), byte(o.mode))), o.inputCount)
+}
+
+func (o *orderOutline) decode(reader *codec.Reader) {
+	o.destination, o.mode = label.LedgerID(reader.ReadUint8()), receipt.Mode(reader.ReadUint8())
+	reader.Advance(o.issuers.DecodeAt(reader.Position()))
+	o.inputCount = int(reader.ReadUvarint())
+}
+
+// reservation holds the exported inputs of one order, until it settles or they are restored.
+type reservation struct {
+	orderID receipt.OrderID
+	orderOutline
+	// hasPartialOutputs means that a merge has other issuers' backing, so only the long form of the Settle gives its output.
+	hasPartialOutputs bool
+	// isRecovered means that another issuer has registered the order. It counts once the destination is retired.
+	isRecovered bool
+	// inputs is empty if the order has no reservation. It is sorted by position.
+	inputs []reservedInput
+
+	// buffer holds the outputs of inputs.
+	buffer               []byte
+	isLoaded, isModified bool
+}
+
+type reservedInput struct {
+	id       receipt.ID
+	position receipt.Position
+	source   label.LedgerID
+	phase    inputPhase
+	// outputs holds the encoded outputs of the input's item that carry this issuer's backing. For a merge it
+	// is the output with only this issuer's share of this input.
+	outputs []byte
+}
+
+func comparePositions(a, b receipt.Position) int {
+	return cmp.Or(cmp.Compare(a.Item, b.Item), cmp.Compare(a.Index, b.Index))
+}
+
+func (v *reservation) searchInput(position receipt.Position) (index int, found bool) {
+	return slices.BinarySearchFunc(v.inputs, position, func(input reservedInput, target receipt.Position) int {
+		return comparePositions(input.position, target)
+	})
+}
+
+// findInput returns nil unless the input at position is in one of phases. The order ID commits to its state.
+func (v *reservation) findInput(position receipt.Position, phases ...inputPhase) *reservedInput {
+	if index, found := v.searchInput(position); found && slices.Contains(phases, v.inputs[index].phase) {
+		return &v.inputs[index]
+	}
+	return nil
+}
+
+// addInput copies the outputs of input.
+func (v *reservation) addInput(input reservedInput) {
+	if len(v.buffer)+len(input.outputs) > maxReservedOutputBytes {
+		input.phase, input.outputs = inputDeclined, nil
+	}
+	v.buffer = append(v.buffer, input.outputs...)
+	input.outputs = v.buffer[len(v.buffer)-len(input.outputs):]
+	index, _ := v.searchInput(input.position)
+	v.inputs, v.isModified = slices.Insert(v.inputs, index, input), true
+}
+
+// isComplete reports whether all of this issuer's inputs are reserved.
+func (v *reservation) isComplete() bool {
+	return len(v.inputs) > 0 && len(v.inputs) == v.inputCount &&
+		!slices.ContainsFunc(v.inputs, func(input reservedInput) bool { return input.phase != inputReserved })
+}
+
+func (v *reservation) namesAnyOf(ledgers label.Set) bool {
+	return ledgers.Contains(v.destination) || slices.ContainsFunc(v.inputs, func(input reservedInput) bool { return ledgers.Contains(input.source) })
+}
+
+func (v *reservation) appendTo(buffer []byte) []byte {
+	buffer = codec.AppendBool(codec.AppendBool(v.orderOutline.appendTo(buffer), v.hasPartialOutputs), v.isRecovered)
+	for index := range v.inputs {
+		input := &v.inputs[index]
+		buffer = codec.AppendBytes(append(state.AppendPosition(buffer, input.position), byte(input.source), byte(input.phase)), input.outputs)
+		buffer = append(buffer, input.id[:]...)
+	}
+	return buffer
+}
+
+func peekLastInputID(encoded []byte) []byte { return encoded[len(encoded)-state.IDSize:] }
+
+// decode copies value, which is empty if the order has no reservation.
+func (v *reservation) decode(value []byte) {
+	v.buffer, v.inputs = append(v.buffer[:0], value...), v.inputs[:0]
+	v.hasPartialOutputs, v.isRecovered = false, false
+	if len(value) == 0 {
+		return
+	}
+	reader := codec.NewReader(v.buffer)
+	v.orderOutline.decode(&reader)
+	v.hasPartialOutputs, v.isRecovered = reader.ReadBool(), reader.ReadBool()
+	for reader.Len() > 0 {
+		v.inputs = state.ExtendSlice(v.inputs)
+		input := &v.inputs[len(v.inputs)-1]
+		input.position, input.source, input.phase = state.ReadPosition(&reader), label.LedgerID(reader.ReadUint8()), inputPhase(reader.ReadUint8())
+		input.outputs = reader.ReadBytes()
+		reader.ReadInto(input.id[:])
+	}
+	state.CheckStoredValue("reservation", reader.Err())
+}
+
+func (r *Registry) readReservation(orderID *receipt.OrderID, destination *reservation) *reservation {
+	value, _ := r.reservations.Get(orderID[:])
+	destination.orderID = *orderID
+	destination.decode(value)
+	return destination
+}
+
+// loadReservation returns r.current, which is valid until the next call.
+func (r *Rules) loadReservation(orderID *receipt.OrderID) *reservation {
+	if !r.current.isLoaded || r.current.orderID != *orderID {
+		r.FlushReservation()
+		r.readReservation(orderID, &r.current).isLoaded = true
+		r.ChargeWork(len(r.current.buffer))
+	}
+	return &r.current
+}
+
+// FlushReservation stores the last reservation that the block has used. It must precede the end of the block.
+func (r *Rules) FlushReservation() {
+	switch current := &r.current; {
+	case !current.isModified:
+	case len(current.inputs) == 0:
+		r.reservations.Delete(current.orderID[:])
+	default:
+		r.valueBuffer = current.appendTo(r.valueBuffer[:0])
+		r.reservations.Put(current.orderID[:], r.valueBuffer)
+	}
+	r.current.isLoaded, r.current.isModified = false, false
+}

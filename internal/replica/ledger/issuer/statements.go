@@ -1,0 +1,181 @@
+package issuer
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/common/preimage"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/block"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// iterateSteps yields the groups of the statement's steps that each give one step of this issuer.
+func iterateSteps(statement *block.Message) iter.Seq[[]transition.Step] {
+	statement.EnsureSteps()
+	groupSize := 1
+	switch {
+	case !statement.Order.Header.NamesIssuers() || statement.Kind == message.KindRestore:
+		statement.EnsureDigests()
+	case statement.Kind == message.KindSettle:
+		groupSize = len(statement.Steps)
+	}
+	return slices.Chunk(statement.Steps, groupSize)
+}
+
+// HandleStatement applies or parks each step of a statement from its author's channel.
+func (r *Rules) HandleStatement(statement *block.Message) {
+	if statement.Author != r.ID {
+		r.IndexStatement(statement)
+	}
+	if len(statement.States) > 1 {
+		for index := range statement.States {
+			r.entries.PrefetchRecord(statement.States[index].ID[:])
+		}
+		r.Store.FinishPrefetches()
+	}
+	if statement.Kind == message.KindSettle || statement.Kind == message.KindReturn {
+		r.discardPreparedSettle(&statement.OrderID)
+	}
+	cause := block.Refusal{Issuer: r.ID}
+	for sources := range iterateSteps(statement) {
+		switch {
+		case !r.selectStep(statement, sources):
+			if sources[0].Err != nil {
+				cause.Reason = message.ReasonIssuerDeclined
+			}
+		case r.applyStep(&r.step):
+			if r.step.isDeclined {
+				cause.Reason = message.ReasonIssuerDeclined
+			}
+		default:
+			statement.EnsureDigests()
+			r.selectStep(statement, sources)
+			if key := r.step.makeKey(); !r.relayedSteps.Delete(key[:]) {
+				cause.Reason = message.ReasonIssuerDeclined
+				r.step.isDeclined = r.step.isDeclined || r.step.outline.mode != receipt.ModeFast
+				r.parkStep(&r.step) // A declined Export parks too, so that the resolver finds a second spend.
+			}
+		}
+	}
+	if header := &statement.Order.Header; cause.IsSet() && statement.Kind == message.KindExport && header.Mode != receipt.ModeFast && header.NamesIssuers() {
+		statement.EnsureDigests()
+		r.SendDecline(&statement.OrderID, &statement.Order, cause)
+	}
+	r.retryReadySteps()
+}
+
+// HandleRelayedStatement applies those steps of a proven statement that can apply, as their author's.
+func (r *Rules) HandleRelayedStatement(statement *block.Message) {
+	// This ledger's own statements have applied already. A retired one's are final, and so is a prepared Settle until its author speaks.
+	isFromDestination := statement.Kind == message.KindSettle || statement.Kind == message.KindReturn
+	if statement.Author == r.ID || r.Retired.Contains(statement.Author) || !statement.Issuers.Contains(r.ID) ||
+		isFromDestination && state.HasKey(r.preparedSettles, statement.OrderID[:]) {
+		return
+	}
+	statement.EnsureDigests()
+	for sources := range iterateSteps(statement) {
+		if r.selectStep(statement, sources) && r.applyStep(&r.step) {
+			// This keeps the author's own copy of the step from parking.
+			r.relayedSteps.Put(new(r.step.makeKey())[:], []byte{byte(statement.Author)})
+		}
+	}
+	r.retryReadySteps()
+	r.IndexStatement(statement)
+}
+
+// applyStep reports whether the registry has what s consumes. Otherwise it changes nothing.
+func (r *Rules) applyStep(s *step) bool {
+	if !s.hasOutline {
+		return r.applyEarlierStep(s)
+	}
+	reserved := r.loadReservation(&s.orderID)
+	switch s.kind {
+	case message.KindExport:
+		return r.applyExport(s, reserved)
+	case message.KindSettle:
+		return r.applySettle(s, reserved)
+	case message.KindReturn:
+		input := reserved.findInput(s.positions[0], inputReserved, inputDeclined)
+		if input != nil {
+			r.returnInput(reserved, input)
+			r.maybeQueueResolution(reserved)
+		}
+		return input != nil
+	default:
+		return r.applyRestore(s, reserved)
+	}
+}
+
+func (r *Rules) applyExport(s *step, reserved *reservation) bool {
+	input := &s.consumed[0].state
+	if _, isTaken := reserved.searchInput(s.positions[0]); isTaken || len(reserved.inputs) == receipt.MaxInputs {
+		return false
+	}
+	if r.loadEntry(&input.ID, &r.entry) {
+		if r.entry.phase != entryResting || !bytes.Equal(r.entry.encoded, s.exported) {
+			return false
+		}
+		r.setEntryPhase(&r.entry, entryExported)
+	} else {
+		hadDigest := r.maybeDeleteDigestOf(s.exported)
+		if !hadDigest && s.author != r.ID {
+			return false
+		}
+		r.putEntry(entryExported, s.exported)
+	}
+	phase := inputReserved
+	if s.isDeclined {
+		phase = inputDeclined
+	}
+	reserved.orderOutline = s.outline
+	reserved.hasPartialOutputs = reserved.hasPartialOutputs || s.isMerged && s.outline.issuers.Len() > 1
+	reserved.addInput(reservedInput{input.ID, s.positions[0], s.author, phase, s.outputs})
+	r.secondSpends.recordExport(input, r.entries.Heads.Len())
+	switch {
+	case !reserved.isComplete():
+	case s.holder == r.ID:
+		r.confirmLocally(&s.orderID)
+	default:
+		r.SendMessage(s.holder, &message.Message{Kind: message.KindConfirmExport, OrderID: s.orderID}, true)
+	}
+	if !r.stepWaiters.IsEmpty() {
+		r.wakeSteps(receipt.TransitDigest(preimage.HashEncodedState(s.exported), s.orderID, s.positions[0]))
+	}
+	r.maybeQueueResolution(reserved)
+	return true
+}
+
+// computeTransit leaves the entry of input in r.entry.
+func (r *Rules) computeTransit(reserved *reservation, input *reservedInput) receipt.Digest {
+	r.loadEntry(&input.id, &r.entry)
+	return receipt.TransitDigest(r.entry.computeDigest(), reserved.orderID, input.position)
+}
+
+func (r *Rules) returnInput(reserved *reservation, input *reservedInput) {
+	input.phase, input.outputs, reserved.isModified = inputReturning, nil, true
+	if !r.stepWaiters.IsEmpty() {
+		r.wakeSteps(receipt.ReturnedDigest(r.computeTransit(reserved, input)))
+	}
+}
+
+func (r *Rules) applyRestore(s *step, reserved *reservation) bool {
+	index, found := reserved.searchInput(s.positions[0])
+	if !found || reserved.inputs[index].phase != inputReturning {
+		return false
+	}
+	returned := &s.consumed[0].digest
+	r.loadEntry(&reserved.inputs[index].id, &r.entry)
+	r.registerState(new(receipt.RestoreState(&r.entry.state, *returned)))
+	reserved.inputs, reserved.isModified = slices.Delete(reserved.inputs, index, index+1), true
+	r.notifyHolder(s.author, message.KindConfirm, &s.orderID, &s.receiptIDs[0], returned, true) // The next default order waits for it.
+	return true
+}
+
+func (r *Rules) notifyHolder(holder label.LedgerID, kind message.Kind, orderID *receipt.OrderID, id *receipt.ID, transit *receipt.Digest, urgent bool) {
+	r.SendMessage(holder, &message.Message{Kind: kind, OrderID: *orderID, ReceiptID: *id, Transit: *transit}, urgent)
+}

@@ -1,0 +1,32 @@
+package state
+
+import (
+	"github.com/tevora-clearing/tessera/message"
+)
+
+// DecisionState is how far a ledger has taken a request.
+type DecisionState uint8
+
+// The decision states.
+const (
+	// DecisionNone means that replicated state has no record. Records are pruned after the deadline.
+	DecisionNone DecisionState = iota
+	// DecisionExported means that this source exported the order. It has no outcome event so far.
+	DecisionExported
+	// DecisionRejected has an EventRejected.
+	DecisionRejected
+	// DecisionCompleted has the outcome event of a request that is not an order, or an EventRegistered.
+	DecisionCompleted
+	// DecisionSettled has an EventSettled.
+	DecisionSettled
+	// DecisionRefused has an EventRefused.
+	DecisionRefused
+)
+
+// Decision is one role's decision on a request, in the block at Height.
+type Decision struct {
+	State DecisionState
+	// Reason is kept only by an individual record, which every refusal has.
+	Reason message.Reason
+	Height uint64
+}

@@ -1,0 +1,115 @@
+package state
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// LoadView sets view to the answer to a read of id, which may be a slot key. It shares the memory of buffer.
+func (s *State) LoadView(id receipt.ID, buffer *Record, view *message.ReceiptView) {
+	s.RefreshCache()
+	key, slot := s.ResolveID(id)
+	view.Slot = slot
+	if s.LoadRecord(key, buffer) {
+		s.FillView(view, buffer)
+		return
+	}
+	stored := s.GetTombstone(key)
+	view.Status, view.State.ID, view.State.Version, view.MovedTo = stored.Status, id, stored.Version, stored.MovedTo
+	if slot != receipt.NoSlot {
+		view.State.ID, view.Variant = s.findReceiptID(key), stored.Variant
+	}
+}
+
+// FillView sets view to the answer to a read of source, sharing its slices.
+func (s *State) FillView(view *message.ReceiptView, source *Record) {
+	view.Status, view.State, view.Label, view.Confirmed = message.StatusActive, source.State, source.Label, source.IsConfirmed()
+	view.TaintedBy, view.MovedTo, view.OrderID = label.Set{}, 0, receipt.OrderID{}
+	if !s.Faulty.IsEmpty() {
+		view.TaintedBy = source.Label.Ledgers().Intersect(s.Faulty)
+	}
+	if !s.Disputed.IsEmpty() {
+		view.Label.DisputedBy = view.Label.DisputedBy.Union(source.Label.Ledgers().Intersect(s.Disputed))
+	}
+	if source.IsOutgoing {
+		view.Status, view.MovedTo, view.OrderID = message.StatusOutgoing, source.Outgoing.Destination, source.Outgoing.OrderID
+	}
+}
+
+// ReadReceipt returns the answer to a read of id, which may be a slot key. It shares no memory with the ledger.
+func (v *View) ReadReceipt(id receipt.ID) (view message.ReceiptView) {
+	v.state.LoadView(id, new(Record), &view)
+	return view
+}
+
+// AppendReceiptView appends the encoding of ReadReceipt(id) without allocating. It omits the ID of an open
+// order unless showsOrderID is set, because that ID gives access to the order's reference and its other receipts.
+func (v *View) AppendReceiptView(buffer []byte, id receipt.ID, showsOrderID bool) []byte {
+	var view message.ReceiptView
+	v.state.LoadView(id, &v.buffer, &view)
+	if !showsOrderID {
+		view.OrderID = receipt.OrderID{}
+	}
+	return view.AppendTo(buffer)
+}
+
+// PrefetchViews speeds up the reads of the concatenated receipt IDs that follow it.
+func (v *View) PrefetchViews(ids []byte) {
+	for id := range slices.Chunk(ids, IDSize) {
+		v.state.Receipts.Heads.Prefetch(id)
+	}
+	v.state.Store.FinishPrefetches()
+}
+
+// newViewDecoder returns a function whose result is valid until its next call.
+func (v *View) newViewDecoder() func(key, head []byte) *message.ReceiptView {
+	v.state.RefreshCache()
+	var buffer Record
+	var view message.ReceiptView
+	return func(key, head []byte) *message.ReceiptView {
+		v.state.DecodeRecord(key, head, &buffer)
+		v.state.FillView(&view, &buffer)
+		return &view
+	}
+}
+
+// ScanReceipts visits the ACTIVE and OUTGOING receipts from cursor (0 at first)
+// until visit returns false, and returns the cursor after the last one visited.
+// A receipt that stays live during a resumed scan is visited exactly once. The
+// view is valid only during the call.
+func (v *View) ScanReceipts(cursor uint64, visit func(*message.ReceiptView) bool) (next uint64, done bool) {
+	decodeView := v.newViewDecoder()
+	return v.state.Receipts.Heads.Scan(cursor, func(key, head []byte) bool { return visit(decodeView(key, head)) })
+}
+
+// ScanReceiptRange visits the live receipts in the table slots from start up to end,
+// and reports whether no slot follows. The view is valid only during the call.
+func (v *View) ScanReceiptRange(start, end uint64, visit func(*message.ReceiptView)) (isLastRange bool) {
+	decodeView := v.newViewDecoder()
+	return v.state.Receipts.Heads.ScanRange(start, end, func(key, head []byte) { visit(decodeView(key, head)) })
+}
+
+// AppendOwnedIDs appends the keys of owner's live receipts in the table slots from
+// start up to end, and reports whether no slot follows.
+// readCount is the number of records that it read.
+func (v *View) AppendOwnedIDs(ids []byte, owner receipt.PublicKey, start, end uint64) (_ []byte, isLastRange bool, readCount int) {
+	// The owner may be in the tail, but StoreRecord always writes the head too.
+	summarize := func(key, head []byte) uint16 {
+		v.state.DecodeRecord(key, head, &v.buffer)
+		return binary.BigEndian.Uint16(v.buffer.State.Owner[:])
+	}
+	isLastRange, readCount = v.state.Receipts.Heads.ScanMatching(start, end, binary.BigEndian.Uint16(owner[:]), summarize, func(key, head []byte) {
+		v.state.DecodeRecord(key, head, &v.buffer)
+		if v.buffer.State.Owner == owner {
+			ids = append(ids, key...)
+		}
+	})
+	return ids, isLastRange, readCount
+}
+
+// CountTombstones returns the number of tombstones, in constant time.
+func (s *State) CountTombstones() int { return s.tombstones.Len() }
