@@ -225,7 +225,17 @@ type Watch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
 	// The 32-byte receipt.OrderID.
-	OrderId       []byte `protobuf:"bytes,2,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	OrderId []byte `protobuf:"bytes,2,opt,name=order_id,json=orderId,proto3" json:"order_id,omitempty"`
+	// Waits for this issuer's Registered event instead. Its deadline does not end such a watch, so
+	// the client must cancel it. The response is an Outcome, a NotFound, or an Error.
+	IsRegistration bool `protobuf:"varint,3,opt,name=is_registration,json=isRegistration,proto3" json:"is_registration,omitempty"`
+	// With is_registration: the order's destination, and its issuers as an encoded
+	// label.Set. The issuers are empty if this ledger is the only one.
+	Destination uint32 `protobuf:"varint,4,opt,name=destination,proto3" json:"destination,omitempty"`
+	Issuers     []byte `protobuf:"bytes,5,opt,name=issuers,proto3" json:"issuers,omitempty"`
+	// With is_registration: for an order whose header names no issuers, the destination's block that
+	// settled it. The response is an entry of accepted_tags, once the issuer has applied that block's messages.
+	SettledHeight uint64 `protobuf:"varint,6,opt,name=settled_height,json=settledHeight,proto3" json:"settled_height,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +282,34 @@ func (x *Watch) GetOrderId() []byte {
 		return x.OrderId
 	}
 	return nil
+}
+
+func (x *Watch) GetIsRegistration() bool {
+	if x != nil {
+		return x.IsRegistration
+	}
+	return false
+}
+
+func (x *Watch) GetDestination() uint32 {
+	if x != nil {
+		return x.Destination
+	}
+	return 0
+}
+
+func (x *Watch) GetIssuers() []byte {
+	if x != nil {
+		return x.Issuers
+	}
+	return nil
+}
+
+func (x *Watch) GetSettledHeight() uint64 {
+	if x != nil {
+		return x.SettledHeight
+	}
+	return 0
 }
 
 // Read asks for the committed state of receipts. The replica responds once it
@@ -560,7 +598,7 @@ func (x *Header) GetCertifiedHeader() []byte {
 	return nil
 }
 
-// Outcome is the event that decided a request, with its proof of inclusion.
+// Outcome is the event that decided or registered a request, with its proof of inclusion.
 type Outcome struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tag    uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -649,7 +687,8 @@ func (x *Outcome) GetPath() []byte {
 }
 
 // NotFound says that the replica has committed a block past the order's
-// deadline and has no decision for it.
+// deadline and has no decision for it. For a registration it says that the replica has no
+// Registered event and, if covered, that there will be none because the destination is retired.
 type NotFound struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
@@ -894,10 +933,14 @@ const file_api_api_proto_rawDesc = "" +
 	"\aqueries\x18\x04 \x03(\v2\x11.tessera.v1.QueryR\aqueries\"4\n" +
 	"\x06Submit\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x18\n" +
-	"\arequest\x18\x02 \x01(\fR\arequest\"4\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\"\xc0\x01\n" +
 	"\x05Watch\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x19\n" +
-	"\border_id\x18\x02 \x01(\fR\aorderId\"9\n" +
+	"\border_id\x18\x02 \x01(\fR\aorderId\x12'\n" +
+	"\x0fis_registration\x18\x03 \x01(\bR\x0eisRegistration\x12 \n" +
+	"\vdestination\x18\x04 \x01(\rR\vdestination\x12\x18\n" +
+	"\aissuers\x18\x05 \x01(\fR\aissuers\x12%\n" +
+	"\x0esettled_height\x18\x06 \x01(\x04R\rsettledHeight\"9\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1f\n" +
 	"\vreceipt_ids\x18\x02 \x01(\fR\n" +

@@ -138,11 +138,15 @@ func claimsReadiness(response queryResponse) bool {
 	return err == nil && status.Ready || errors.Is(response.err, ErrOverloaded)
 }
 
-// seemsDown reports whether too few replicas accept connections, or no quorum
-// has answered the last poll of monitorLedgers. It takes the lock.
+// seemsDown is hasOutage with the lock.
 func (s *session) seemsDown() bool {
 	s.lock()
 	defer s.unlock()
+	return s.hasOutage()
+}
+
+// hasOutage reports whether too few replicas accept connections, or no quorum has answered the last poll of monitorLedgers.
+func (s *session) hasOutage() bool {
 	silentSince := max(s.createdAt, time.Duration(s.reportedAt.Load()))
 	return s.now-silentSince > maxReportAge || s.isUnreachable()
 }

@@ -22,8 +22,11 @@ type Options struct {
 	Reference string
 	// Lifetime sets the deadline, at most message.MaxLifetime from now.
 	Lifetime time.Duration
-	// Confirmed makes the destination wait for the issuers. Merges, splits by
-	// quantity and orders of several owners do so anyway.
+	// Fast makes an order Saved on its destination's certificate alone, with Outcome.DependsOn, and lets it
+	// settle without its issuer if the destination's policy allows that. It has no effect on an order that
+	// fails receipt.Order.AllowsFastMode, such as a merge, or one with several owners, sources or issuers.
+	Fast bool
+	// Confirmed, which is the default, overrides Fast. It also makes BuildSplitByIssuer wait for the issuers.
 	Confirmed bool
 	// Trusted, unless empty, refuses the order if a label or the destination is outside it.
 	Trusted label.Set
@@ -44,26 +47,23 @@ func (o *Options) computeDeadline() receipt.Timestamp {
 
 // BuildOrder returns the unsigned atomic order of items, whose inputs are states.
 func (c *Client) BuildOrder(items []receipt.Item, states []receipt.State, destination label.LedgerID, options Options) (*Request, error) {
-	return c.buildOrder(items, states, destination, receipt.ModeConfirmed, options)
-}
-
-func (c *Client) buildOrder(items []receipt.Item, states []receipt.State, destination label.LedgerID, mode receipt.Mode, options Options) (*Request, error) {
 	if err := options.CheckInputs(states); err != nil {
 		return nil, err
 	}
-	if options.Confirmed {
-		mode = receipt.ModeConfirmed
-	}
 	order := receipt.Order{Items: items, Header: receipt.OrderHeader{
 		Reference: options.Reference, Destination: destination, Deadline: options.computeDeadline(),
-		Mode: mode, Trusted: options.Trusted, AllowTainted: options.AllowTainted,
+		Trusted: options.Trusted, AllowTainted: options.AllowTainted,
 	}}
 	order.SetIssuers(states)
+	isFast := options.Fast && !options.Confirmed && order.AllowsFastMode()
+	if isFast {
+		order.Header.Mode = receipt.ModeFast
+	}
 	if err := order.Validate(c.keyring.LedgerCount()); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	request := c.MarkNew(NewOrder(c.Network(), order, states))
-	request.IsSearchUnverified = options.IsSearchUnverified
+	request.Fast, request.IsSearchUnverified = isFast, options.IsSearchUnverified
 	if _, err := receipt.ApplyOrder(request.ID, &order, states); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
@@ -95,7 +95,7 @@ func (c *Client) BuildSplit(state receipt.State, quantities []uint64, options Op
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	return c.buildSplit(state, backings, receipt.ModeConfirmed, options)
+	return c.buildSplit(state, backings, options)
 }
 
 // BuildSplitByIssuer returns the unsigned order that divides state into one
@@ -105,15 +105,16 @@ func (c *Client) BuildSplitByIssuer(state receipt.State, options Options) (*Requ
 	for index, share := range state.Backing {
 		backings[index] = receipt.Backing{share}
 	}
-	return c.buildSplit(state, backings, receipt.ModeFast, options)
+	options.Fast = true
+	return c.buildSplit(state, backings, options)
 }
 
-func (c *Client) buildSplit(state receipt.State, backings []receipt.Backing, mode receipt.Mode, options Options) (*Request, error) {
+func (c *Client) buildSplit(state receipt.State, backings []receipt.Backing, options Options) (*Request, error) {
 	outputs := make([]receipt.Output, len(backings))
 	for index, backing := range backings {
 		outputs[index] = receipt.Output{Owner: state.Owner, Backing: backing}
 	}
-	return c.buildOrder([]receipt.Item{receipt.NewSplit(&state, outputs)}, []receipt.State{state}, state.Controller, mode, options)
+	return c.BuildOrder([]receipt.Item{receipt.NewSplit(&state, outputs)}, []receipt.State{state}, state.Controller, options)
 }
 
 // BuildIssue returns the request that issues warrants at ledger, with their kinds

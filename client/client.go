@@ -58,7 +58,7 @@ type Config struct {
 	HandleWarning func(error)
 	// IgnoreRetirements is for the network authority, which must reach a ledger while it retires
 	// it. Any other client must leave it unset, because a retired ledger's outcomes are void.
-	// With it, a sale is Saved before its issuers have it, so a retirement can undo it.
+	// With it, an order is Saved before its issuers have it, so a retirement can undo it.
 	IgnoreRetirements bool
 }
 
@@ -84,7 +84,6 @@ type Client struct {
 	limiter     *tracking.Limiter
 	faults      *faultMonitor
 	feedWatcher *following.Watcher
-	sales       saleQueue
 
 	ignoresRetirements bool
 	// Searches and the first fault reports wait for the constants of these names, except in tests whose result must not depend on the machine's load.
@@ -184,28 +183,18 @@ func (c *Client) acquireSlot() error {
 	return nil
 }
 
-type reservedSlotKey struct{}
-
-// withReservedSlot exempts the reads and queries of a context from MaxInFlight. Calls that hold all the slots may wait for them.
-func withReservedSlot(parent context.Context) context.Context {
-	return context.WithValue(parent, reservedSlotKey{}, true)
-}
-
 // beginCall admits a read or query of ledger, which must end with session.endCall. Those of one ledger
 // get no more slots than remain free, so that a ledger that does not answer cannot take them all.
 func (c *Client) beginCall(ctx context.Context, ledger label.LedgerID) (*session, error) {
 	if err := c.checkLedger(ledger); err != nil {
 		return nil, err
 	}
-	isReserved := ctx.Value(reservedSlotKey{}) != nil && c.ctx.Err() == nil
-	if isReserved {
-		c.inFlight.Add(1)
-	} else if err := c.acquireSlot(); err != nil {
+	if err := c.acquireSlot(); err != nil {
 		return nil, err
 	}
 	s := c.getSession(ledger)
 	openCount := s.callCount.Add(1) - 1
-	if !isReserved && openCount > c.maxInFlight-c.inFlight.Load() {
+	if openCount > c.maxInFlight-c.inFlight.Load() {
 		s.callCount.Add(-1)
 		c.inFlight.Add(-1)
 		return nil, fmt.Errorf("%w: %d reads and queries wait for ledger %d, and MaxInFlight is %d", ErrOverloaded, openCount, ledger, c.maxInFlight)

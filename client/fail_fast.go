@@ -34,7 +34,7 @@ func (s *skippedLedgers) listLedgers() label.Set {
 
 // WithFailFast returns a context for reads that a person waits for. Blocking reads, lists and
 // queries treat a ledger that is down as if its timeout had passed, instead of waiting for it
-// to return. listSkipped returns those ledgers. Orders are not affected, but a settled sale that
+// to return. listSkipped returns those ledgers. Orders are not affected, but a settled order that
 // waits for a ledger that is down is Pending at once.
 func WithFailFast(parent context.Context) (ctx context.Context, listSkipped func() label.Set) {
 	skipped := new(skippedLedgers)

@@ -53,10 +53,8 @@ type fakeScript struct {
 	read   func(replica proof.ReplicaID, id receipt.ID) *message.ReceiptView
 	// query answers with a body, or with NOT_FOUND for nil.
 	query func(replica proof.ReplicaID, query *api.Query) []byte
-	// getChannels answers a channels query. Nil stands for a release without it.
-	getChannels func(replica proof.ReplicaID) api.ChannelsResult
-	// queryIssuer answers the queries about a sale, or rejects them as unknown for nil. Without it, all states are registered.
-	queryIssuer func(replica proof.ReplicaID, query *api.Query) []byte
+	// register answers a Watch of a registration.
+	register func(replica proof.ReplicaID, watch *api.Watch, response *api.ResponseBatch)
 	// isReady answers a status query. Nil means that all replicas are ready.
 	isReady func(replica proof.ReplicaID) bool
 	// manifest is the file with which the replicas answer a keys query.
@@ -157,7 +155,11 @@ func (s *fakeScript) answerEntries(replica proof.ReplicaID, batch *api.RequestBa
 		for _, submit := range batch.Submits {
 			s.decide(replica, submit.Tag, response)
 		}
-		for _, watch := range batch.Watches {
+	}
+	for _, watch := range batch.Watches {
+		if watch.IsRegistration && s.register != nil {
+			s.register(replica, watch, response)
+		} else if !watch.IsRegistration && s.decide != nil {
 			s.decide(replica, watch.Tag, response)
 		}
 	}
@@ -183,22 +185,6 @@ func (s *fakeScript) answerEntries(replica proof.ReplicaID, batch *api.RequestBa
 		case query.Kind == api.QueryStatus:
 			status := api.StatusResult{Ready: s.isReady == nil || s.isReady(replica)}
 			response.Queries = append(response.Queries, &api.QueryResult{Tag: query.Tag, Body: encodeQuery(status)})
-			continue
-		case query.Kind == api.QueryChannels && s.getChannels == nil:
-			addError(response, query.Tag, api.ErrorCode_INVALID)
-			continue
-		case query.Kind == api.QueryChannels:
-			response.Queries = append(response.Queries, &api.QueryResult{Tag: query.Tag, Body: encodeQuery(s.getChannels(replica))})
-			continue
-		case s.queryIssuer == nil && query.Kind == api.QueryRegistrations:
-			response.Queries = append(response.Queries, &api.QueryResult{Tag: query.Tag, Body: slices.Repeat([]byte{1}, len(query.Body)/len(receipt.Digest{}))})
-			continue
-		case s.queryIssuer != nil && slices.Contains([]string{api.QueryRegistrations, api.QueryRegistration, api.QuerySettlement, api.QueryUnconfirmed, api.QueryConfirmedInputs}, query.Kind):
-			if body := s.queryIssuer(replica, query); body != nil {
-				response.Queries = append(response.Queries, &api.QueryResult{Tag: query.Tag, Body: body})
-			} else {
-				addError(response, query.Tag, api.ErrorCode_INVALID)
-			}
 			continue
 		case s.query == nil || query.Kind == api.QueryCancel:
 			continue
@@ -266,4 +252,21 @@ func (n *fakeNetwork) newTransfer(t testing.TB) (*Request, message.Event) {
 	view := n.newView(states[0].ID, 1, destinationLedger)
 	view.State = outputs[0]
 	return request, message.Event{Kind: message.EventSettled, ID: request.ID, Receipts: []message.ReceiptView{*view}}
+}
+
+// newRegistered returns the event with which issuer registers the outputs of request.
+func newRegistered(request *Request, issuer label.LedgerID) message.Event {
+	outputs, _ := receipt.ApplyOrder(request.ID, &request.Order, request.InputStates)
+	header := &request.Order.Header
+	return message.Event{
+		Kind: message.EventRegistered, ID: request.ID, Ledger: header.Destination, Ledgers: header.Issuers, OutputsHash: receipt.HashRegisteredOutputs(outputs, issuer),
+	}
+}
+
+// scriptRegistration returns a fakeScript.register with which each issuer has registered request.
+func (n *fakeNetwork) scriptRegistration(request *Request) func(proof.ReplicaID, *api.Watch, *api.ResponseBatch) {
+	original := *request
+	return func(replica proof.ReplicaID, watch *api.Watch, response *api.ResponseBatch) {
+		n.addOutcomes(response, replica.Ledger, []uint64{watch.Tag}, newRegistered(&original, replica.Ledger))
+	}
 }

@@ -16,44 +16,69 @@ import (
 // inlineStorageBytes fits the output and the request of a transfer of one receipt.
 const inlineStorageBytes = 328
 
-// operation is one wait for the outcome of a request. It copies what it needs of
-// the request, which has left the CPU's cache when the outcome arrives.
+// operation is one wait for the outcome of a request.
 type operation struct {
 	tracking.Operation
-	isOrder, isSale, isConfirmedMode, isSearchUnverified bool
+	orderTerms
+	permit tracking.Permit
+	done   func(Outcome, error)
 
-	reference string
-	permit    tracking.Permit
-	done      func(Outcome, error)
-	// outputsError is why the request's InputStates have no outputs.
-	outputsError error
-	// expectedOutputs holds the encoded output states. It is empty if they are unknown.
-	expectedOutputs []byte
-	// watchedOrder replaces Encoded for a sale that is only watched. Its caller blocks until done.
-	watchedOrder *receipt.Order
+	// outcome has the decision, and registrations the issuers' events, as they arrive.
+	outcome           Outcome
+	registrations     []certifiedEvent
+	firstRegistration [1]certifiedEvent
+	result            tracking.Result
+	cause             error
 	// storage backs expectedOutputs and Encoded, unless they exceed it.
 	storage [inlineStorageBytes]byte
+}
+
+// orderTerms is what an operation needs of its request, which has left the CPU's cache when the outcome arrives.
+type orderTerms struct {
+	isOrder, isSearchUnverified bool
+	// isFast means that both the order and the caller accept the destination's certificate alone.
+	isFast        bool
+	headerIssuers label.Set
+	reference     string
+	// outputsError is why the request's InputStates have no outputs.
+	outputsError error
+	// expectedOutputs holds the encoded output states. If they are unknown, items is set instead.
+	expectedOutputs []byte
+	items           []receipt.Item
 }
 
 // outputsPool holds the scratch space of newOperation.
 var outputsPool = sync.Pool{New: func() any { return new([]receipt.State) }}
 
-func newWatchOperation(ctx context.Context, id receipt.OrderID, done func(Outcome, error)) *operation {
+func newWatchOperation(ctx context.Context, id receipt.OrderID, decider label.LedgerID, done func(Outcome, error)) *operation {
 	op := &operation{done: done}
-	op.ID, op.Context, op.Caller = id, ctx, op
+	op.ID, op.Destination, op.Context, op.Caller = id, decider, ctx, op
 	now := time.Now()
 	op.ExpiresAt = now.Sub(clockOrigin) + min(id.Deadline().Time().Sub(now), message.MaxLifetime)
 	return op
 }
 
-func newOperation(ctx context.Context, request *Request, done func(Outcome, error)) *operation {
-	op := newWatchOperation(ctx, request.ID, done)
+func (c *Client) newOperation(ctx context.Context, request *Request, done func(Outcome, error)) *operation {
+	op := newWatchOperation(ctx, request.ID, request.getDecider(), done)
 	op.isOrder, op.reference = request.Kind == message.RequestOrder, request.GetReference()
-	op.isSale, op.isConfirmedMode = hasSeveralOwners(&request.Order), request.Order.Header.Mode == receipt.ModeConfirmed
 	op.PriorDeciderHeight, op.PriorSourceHeight = request.priorDeciderHeight, request.priorSourceHeight
 	op.expectedOutputs, op.isSearchUnverified = op.storage[:0], request.IsSearchUnverified
-	if op.isOrder && request.InputStates != nil {
+	if !op.isOrder {
+		return op
+	}
+	header := &request.Order.Header
+	op.headerIssuers, op.isFast, op.registrations = header.Issuers, request.Fast && header.Mode == receipt.ModeFast, op.firstRegistration[:0]
+	if !op.isFast && !c.ignoresRetirements {
+		op.Issuers = header.Issuers
+	}
+	if getSkippedLedgers(ctx) != nil {
+		op.OnOutage = tracking.OutageCancel
+	}
+	if request.InputStates != nil {
 		op.outputsError = op.encodeOutputs(&request.Order, request.InputStates)
+	} else {
+		order, _ := receipt.ParseOrder(request.Order.AppendTo(nil)) // The caller may reuse the request, which is valid.
+		op.items = order.Items
 	}
 	return op
 }
@@ -73,22 +98,18 @@ func (op *operation) encodeOutputs(order *receipt.Order, states []receipt.State)
 	return err
 }
 
-// checkOutputs checks the outputs that destination has certified against the order.
-func (op *operation) checkOutputs(destination label.LedgerID, outputs []message.ReceiptView) error {
+// checkOutputs checks the outputs that the destination has certified against the order.
+func (op *operation) checkOutputs(outputs []message.ReceiptView) error {
 	for index := range outputs {
-		if err := checkView(destination, &outputs[index]); err != nil {
+		if err := checkView(op.Destination, &outputs[index]); err != nil {
 			return err
 		}
-		// An issuer's registry would vouch for a state that another order has produced.
-		if origin := outputs[index].State.Origin; len(op.expectedOutputs) == 0 && op.isSale && origin != op.ID.Origin() {
-			return fmt.Errorf("%w: order %v: output %d has origin %v, expected %v", ErrDishonestLedger, op.ID, index, origin, op.ID.Origin())
-		}
 	}
-	if op.outputsError != nil {
+	switch {
+	case op.outputsError != nil:
 		return fmt.Errorf("%w: order %v: %w", ErrDishonestLedger, op.ID, op.outputsError)
-	}
-	if len(op.expectedOutputs) == 0 {
-		return nil
+	case op.items != nil:
+		return op.checkOutputsOfItems(outputs)
 	}
 	remaining, buffer := op.expectedOutputs, make([]byte, 0, 256)
 	for index := range outputs {
@@ -104,4 +125,40 @@ func (op *operation) checkOutputs(destination label.LedgerID, outputs []message.
 		return fmt.Errorf("%w: order %v: output count is %d, expected more", ErrDishonestLedger, op.ID, len(outputs))
 	}
 	return nil
+}
+
+// checkOutputsOfItems checks what the signed order says without its input states. The issuers' events cover the backing.
+func (op *operation) checkOutputsOfItems(outputs []message.ReceiptView) error {
+	if issuers := listIssuers(outputs); !op.headerIssuers.IsEmpty() && issuers != op.headerIssuers {
+		return fmt.Errorf("%w: order %v: the outputs have the issuers %v, expected %v", ErrDishonestLedger, op.ID, issuers, op.headerIssuers)
+	}
+	for itemIndex := range op.items {
+		item := &op.items[itemIndex]
+		for index := range item.OutputCount() {
+			id, owner := receipt.DeriveID(op.ID, receipt.Position{Item: itemIndex, Index: index}), item.Owner
+			if item.Type == receipt.Transfer {
+				id = item.Inputs[0].ID
+			} else if item.Type == receipt.Split {
+				owner = item.Outputs[index].Owner
+			}
+			if len(outputs) == 0 || outputs[0].State.ID != id || outputs[0].State.Owner != owner || outputs[0].State.Origin != op.ID.Origin() {
+				return fmt.Errorf("%w: order %v: the outputs do not follow from item %d", ErrDishonestLedger, op.ID, itemIndex)
+			}
+			outputs = outputs[1:]
+		}
+	}
+	if len(outputs) > 0 {
+		return fmt.Errorf("%w: order %v has %d outputs more than its items", ErrDishonestLedger, op.ID, len(outputs))
+	}
+	return nil
+}
+
+// listStrandedOutputs returns the outputs of an order whose destination was retired before it sent them, if they are known.
+func (op *operation) listStrandedOutputs() (outputs []message.ReceiptView) {
+	for offset := 0; offset < len(op.expectedOutputs) && op.outputsError == nil; {
+		view := message.ReceiptView{Status: message.StatusMoved, MovedTo: op.Destination}
+		offset, _ = view.State.DecodeAt(op.expectedOutputs, offset) // This client encoded it.
+		outputs = append(outputs, view)
+	}
+	return outputs
 }

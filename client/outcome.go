@@ -16,7 +16,8 @@ type Status uint8
 const (
 	// Pending means that the result is unknown. Ask again with the order ID.
 	Pending Status = iota
-	// Saved means that a quorum of the deciding ledger has persisted the request's effect.
+	// Saved means that a quorum of the deciding ledger has persisted the request's effect. For an order,
+	// so has a quorum of each issuer, unless Outcome.DependsOn is set.
 	Saved
 	// Refused means that the request is not saved and never will be. Inputs that
 	// had left their source return with a higher version and the destination in their label.
@@ -39,7 +40,13 @@ type Outcome struct {
 	IsTaintVerified bool
 	// IsSearchUnverified is that of the request, or the result of Client.VerifyInputs.
 	IsSearchUnverified bool
-	OrderID            receipt.OrderID
+	// IsDestinationRetired means that the issuers have given this outcome. The outputs of a Saved order are stranded
+	// until the retirement reclaims them for their owners. Receipts is empty if the request has no InputStates.
+	IsDestinationRetired bool
+	// DependsOn is empty unless the caller has asked for a fast outcome and got one. If one of these
+	// ledgers lies or is retired before the issuer registers the order, the whole order can be undone.
+	DependsOn label.Set
+	OrderID   receipt.OrderID
 	// Reference is that of the request, if the request is known.
 	Reference string
 	// Reason is set if Status is Refused.
@@ -49,6 +56,13 @@ type Outcome struct {
 	// Receipts holds the outputs if Status is Saved.
 	Receipts []message.ReceiptView
 
+	certifiedEvent
+	// registrations has the Registered events of a Saved order.
+	registrations []certifiedEvent
+}
+
+// certifiedEvent is the compact form of a verified proof.EventProof.
+type certifiedEvent struct {
 	certified *proof.CertifiedHeader
 	event     []byte
 	// path holds the concatenated hashes of the event's Merkle path.
@@ -57,12 +71,23 @@ type Outcome struct {
 }
 
 // IsRecorded reports whether a ledger has certified the outcome. A request that
-// expired before any ledger received it is Refused without a record.
+// expired before any ledger received it, or whose destination is retired, is Refused without a record.
 func (o *Outcome) IsRecorded() bool { return o.certified != nil }
 
 // Proof returns the certified event that decided the request. It is the zero
-// value if the request is pending or expired without a record.
-func (o *Outcome) Proof() proof.EventProof {
+// value unless IsRecorded. With IsDestinationRetired it can be an issuer's Registered event.
+func (o *Outcome) Proof() proof.EventProof { return o.buildProof() }
+
+// ListRegistrationProofs returns the issuers' Registered events that made an order Saved.
+func (o *Outcome) ListRegistrationProofs() []proof.EventProof {
+	proofs := make([]proof.EventProof, len(o.registrations))
+	for index := range proofs {
+		proofs[index] = o.registrations[index].buildProof()
+	}
+	return proofs
+}
+
+func (o *certifiedEvent) buildProof() proof.EventProof {
 	if o.certified == nil {
 		return proof.EventProof{}
 	}

@@ -26,9 +26,22 @@ var errNotReceived = errors.New("the ledger has not received the request")
 
 // GetOutcome waits for the outcome of a request of which only the ID is known,
 // under the rules of Submit. Any ledger could certify an event with that ID, so
-// it first fetches the request, which names the ledger that decides it. Watch
+// it first fetches the request, whose signed header names the destination and the issuers. Watch
 // is cheaper for a caller that still has the request.
 func (c *Client) GetOutcome(ctx context.Context, id receipt.OrderID) (Outcome, error) {
+	return c.resolveRequest(ctx, id, func(request *Request) (Outcome, error) { return c.Watch(ctx, request) })
+}
+
+// GetFastOutcome is GetOutcome for a caller that accepts what Options.Fast describes.
+func (c *Client) GetFastOutcome(ctx context.Context, id receipt.OrderID) (Outcome, error) {
+	return c.resolveRequest(ctx, id, func(request *Request) (Outcome, error) {
+		request.Fast = true
+		return c.Watch(ctx, request)
+	})
+}
+
+// resolveRequest returns the result of getOutcome for the request id, unless no ledger has that request.
+func (c *Client) resolveRequest(ctx context.Context, id receipt.OrderID, getOutcome func(*Request) (Outcome, error)) (Outcome, error) {
 	searchContext, cancelSearch := context.WithCancel(ctx)
 	defer cancelSearch()
 	searched := c.ListLedgers(ctx)
@@ -39,7 +52,7 @@ func (c *Client) GetOutcome(ctx context.Context, id receipt.OrderID) (Outcome, e
 		response := <-responses
 		if response.err == nil {
 			cancelSearch()
-			outcome, err := c.Watch(ctx, response.value)
+			outcome, err := getOutcome(response.value)
 			if errors.Is(err, ErrLedgerRetired) {
 				err = fmt.Errorf("%w; %s", err, retiredOrderAdvice)
 			}
@@ -54,7 +67,7 @@ func (c *Client) GetOutcome(ctx context.Context, id receipt.OrderID) (Outcome, e
 	unknown := Outcome{OrderID: id, IsUnknownID: true, MayBeAtRetiredLedger: !c.keyring.RetiredLedgers().IsEmpty()}
 	switch {
 	case lastError == nil && !c.keyring.RemainingLedgers().IsSubsetOf(searched):
-		return c.GetOutcome(ctx, id)
+		return c.resolveRequest(ctx, id, getOutcome)
 	case lastError == nil && canArrive:
 		return unknown, nil
 	case lastError == nil && unknown.MayBeAtRetiredLedger:
@@ -111,7 +124,7 @@ func (c *Client) pollDecision(ctx context.Context, ledger label.LedgerID, id rec
 	ctx, cancel := context.WithTimeout(ctx, requestPollInterval)
 	defer cancel()
 	outcome, err := waitForResult(func(done func(Outcome, error)) {
-		c.startOperation(newWatchOperation(ctx, id, done), label.Set{}, ledger)
+		c.startWatch(newWatchOperation(ctx, id, ledger, done), label.Set{})
 	})
 	if err != nil {
 		return false, err

@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
@@ -9,14 +10,27 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 )
 
+// These flags share the byte of the status.
+const (
+	fastOutcomeFlag        = 0x80
+	retiredDestinationFlag = 0x40
+)
+
 // EncodeOutcome returns a compact form of a Saved or Refused outcome, with its certificate, for the caller's own storage.
 func (c *Client) EncodeOutcome(outcome *Outcome) []byte {
 	const certificateBytes = 512
+	status := outcome.Status
+	if !outcome.DependsOn.IsEmpty() {
+		status |= fastOutcomeFlag
+	}
+	if outcome.IsDestinationRetired {
+		status |= retiredDestinationFlag
+	}
 	if !outcome.IsRecorded() {
-		return appendStatus(nil, outcome.Status, outcome.Reason)
+		return appendStatus(nil, status, outcome.Reason)
 	}
 	buffer, eventProof := make([]byte, 0, certificateBytes+len(outcome.event)+len(outcome.path)), outcome.Proof()
-	return eventProof.AppendTo(appendOutcomeHeader(buffer, outcome.Status, outcome.Reason, c.keyring.EncodeEpochChain(eventProof.Certified.Header.Ledger)))
+	return eventProof.AppendTo(appendOutcomeHeader(buffer, status, outcome.Reason, c.keyring.EncodeEpochChain(eventProof.Certified.Header.Ledger)))
 }
 
 func appendStatus(buffer []byte, status Status, reason message.Reason) []byte {
@@ -32,8 +46,9 @@ func appendOutcomeHeader(buffer []byte, status Status, reason message.Reason, ep
 // certificate again: between parties, use EncodeTradeProof and VerifyTradeProof.
 func (c *Client) ParseTrustedOutcome(request *Request, encoded []byte) (Outcome, error) {
 	reader := codec.NewReader(encoded)
-	outcome := Outcome{OrderID: request.ID, Reference: request.GetReference(), Status: Status(reader.ReadUint8()), Reason: message.Reason(reader.ReadUint8())}
-	outcome.IsSearchUnverified = request.IsSearchUnverified
+	status := Status(reader.ReadUint8())
+	outcome := Outcome{OrderID: request.ID, Reference: request.GetReference(), Status: status &^ (fastOutcomeFlag | retiredDestinationFlag), Reason: message.Reason(reader.ReadUint8())}
+	outcome.IsSearchUnverified, outcome.IsDestinationRetired = request.IsSearchUnverified, status&retiredDestinationFlag != 0
 	if outcome.Status != Saved && outcome.Status != Refused {
 		return Outcome{}, fmt.Errorf("outcome of %v has status %d, expected %d or %d", request.ID, outcome.Status, Saved, Refused)
 	}
@@ -49,6 +64,12 @@ func (c *Client) ParseTrustedOutcome(request *Request, encoded []byte) (Outcome,
 	}
 	outcome.certified, outcome.event, outcome.Receipts = &eventProof.Certified, eventProof.Event, event.Receipts
 	outcome.eventIndex, outcome.eventCount = uint32(eventProof.Path.Index), uint32(eventProof.Path.LeafCount)
+	if status&fastOutcomeFlag != 0 {
+		outcome.DependsOn = listLabelLedgers(outcome.Receipts)
+	}
+	if event.Kind == message.EventRegistered {
+		outcome.Receipts = c.newOperation(context.Background(), request, nil).listStrandedOutputs()
+	}
 	for _, hash := range eventProof.Path.Hashes {
 		outcome.path = append(outcome.path, hash[:]...)
 	}

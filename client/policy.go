@@ -79,10 +79,6 @@ func (c *Client) pollPolicy(ctx context.Context, replica proof.ReplicaID, answer
 
 func (c *Client) queryPolicy(ctx context.Context, replica proof.ReplicaID) (policy message.Policy, err error) {
 	body, err := c.QueryReplica(ctx, replica, api.QueryPolicy, nil)
-	if errors.Is(err, ErrInvalidRequest) {
-		// A release without this query cannot execute a policy change.
-		return c.Manifest().Ledgers[replica.Ledger].GenesisPolicy(), nil
-	}
 	if err == nil {
 		err = boundedjson.Unmarshal(body, &policy)
 	}

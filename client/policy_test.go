@@ -9,7 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 )
 
-// setPolicyAnswers scripts each replica's policy. Nil stands for a release without the query.
+// setPolicyAnswers scripts each replica's policy. Nil stands for an error.
 func (n *fakeNetwork) setPolicyAnswers(policies ...*message.Policy) {
 	n.setScript(fakeScript{exchange: func(replica proof.ReplicaID, batch *api.RequestBatch, response *api.ResponseBatch) error {
 		for _, query := range batch.Queries {
@@ -31,8 +31,8 @@ func TestGetPolicyNeedsAQuorum(t *testing.T) {
 		answers  []*message.Policy
 		expected *message.Policy
 	}{
-		"one liar":        {[]*message.Policy{genesis, changed, changed, changed}, changed},
-		"rolling upgrade": {[]*message.Policy{nil, nil, genesis, changed}, genesis},
+		"one liar":  {[]*message.Policy{genesis, changed, changed, changed}, changed},
+		"one error": {[]*message.Policy{nil, genesis, genesis, genesis}, genesis},
 	} {
 		network.setPolicyAnswers(test.answers...)
 		actual, err := network.client.GetPolicy(newContext(t, hangTimeout), sourceLedger)

@@ -29,12 +29,17 @@ type Request struct {
 	// AllowUnavailable sends an order even if CheckRoute would fail. Its inputs
 	// then stay locked until the destination is back, also past the deadline.
 	AllowUnavailable bool
+	// Fast is the caller's Options.Fast. It is not signed, sent or written to an order file.
+	// Without it, the client waits for the issuers even if the order's mode is fast.
+	Fast bool
 	// IsSearchUnverified is that of the Options of an order. It is not signed or sent.
 	IsSearchUnverified bool
 
 	// Blocks up to these heights, of the deciding ledger and of the only source,
 	// were certified before the request existed. Zero means unknown.
 	priorDeciderHeight, priorSourceHeight uint64
+	// isNewAfterRetirement means that the deciding ledger was retired before the request existed.
+	isNewAfterRetirement bool
 	// buildError is the error of a Build method that returns none.
 	buildError error
 	// operatorKey is the second signer of a redemption. Nil means unknown.
@@ -47,7 +52,7 @@ type Request struct {
 // sent can turn a saved order into a false refusal.
 func (c *Client) MarkNew(request *Request) *Request {
 	sources, decider := request.getRoute()
-	request.priorDeciderHeight = c.getCertifiedHeight(decider)
+	request.priorDeciderHeight, request.isNewAfterRetirement = c.getCertifiedHeight(decider), c.keyring.RetiredLedgers().Contains(decider)
 	if sources.Len() == 1 {
 		for source := range sources.All() {
 			request.priorSourceHeight = c.getCertifiedHeight(source)
@@ -63,8 +68,15 @@ func NewRequest(network receipt.NetworkID, content message.Request) *Request {
 	return request
 }
 
-// NewOrder returns the unsigned Request of order on network. inputStates may be nil.
+// NewOrder returns the unsigned Request of order on network. It completes the header from inputStates, which may
+// be nil after Order.SetIssuers. An order that does not allow the mode fast becomes confirmed.
 func NewOrder(network receipt.NetworkID, order receipt.Order, inputStates []receipt.State) *Request {
+	if inputStates != nil {
+		order.SetIssuers(inputStates)
+		if order.Header.Mode == receipt.ModeFast && !order.AllowsFastMode() {
+			order.Header.Mode = receipt.ModeConfirmed
+		}
+	}
 	request := NewRequest(network, message.Request{Kind: message.RequestOrder, Order: order})
 	request.InputStates = inputStates
 	return request
@@ -79,6 +91,13 @@ func (r *Request) getRoute() (sources label.Set, decider label.LedgerID) {
 		return r.Order.Sources(), r.Order.Header.Destination
 	}
 	return label.NewSet(r.Ledger), r.Ledger
+}
+
+func (r *Request) getDecider() label.LedgerID {
+	if r.Kind == message.RequestOrder {
+		return r.Order.Header.Destination
+	}
+	return r.Ledger
 }
 
 func (r *Request) listLedgers() label.Set {

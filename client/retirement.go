@@ -52,24 +52,6 @@ func (c *Client) adoptRetirements(retirements [][]byte) {
 	}
 }
 
-// finishAfterRetirementCheck asks the other ledgers before it completes the call of a saved order, because a retired destination that
-// is cut off from them keeps saving orders. If none answers, the outcome holds. It releases one slot of MaxInFlight.
-func (c *Client) finishAfterRetirementCheck(result *outcomeResult) {
-	destination := result.outcome.certified.Header.Ledger
-	_ = c.waitForReport(result.operation.Context, destination) // The answers to its queries carry the retirements.
-	// The first ledger to answer may be retired too.
-	select {
-	case <-c.faults.initialized:
-	case <-result.operation.Context.Done():
-	}
-	c.inFlight.Add(-1)
-	if err := c.checkNotRetired(label.NewSet(destination)); err != nil {
-		result.operation.done(Outcome{OrderID: result.outcome.OrderID, Reference: result.outcome.Reference}, err)
-		return
-	}
-	c.finishAfterDelivery(result)
-}
-
 // listTrustedLedgers returns the ledgers that are neither retired nor known to be faulty.
 func (c *Client) listTrustedLedgers() label.Set {
 	return c.keyring.RemainingLedgers().Subtract(c.faults.getProvenFaults())

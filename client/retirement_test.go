@@ -25,7 +25,7 @@ func TestRetirementIsKeptInTheProfile(t *testing.T) {
 	requireNoError(t, err)
 	defer second.Close()
 	request, _ := network.newTransfer(t)
-	_, err = second.Submit(newContext(t, pendingTimeout), request)
+	_, err = second.Submit(newContext(t, pendingTimeout), second.MarkNew(request))
 	if !errors.Is(err, ErrLedgerRetired) {
 		t.Errorf("error is %v, expected %v, although no replica reports the retirement", err, ErrLedgerRetired)
 	}

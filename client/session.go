@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -48,8 +49,6 @@ type session struct {
 	readinessCheck      singleflight.Group
 	hasCheckedReadiness atomic.Bool
 	feedSlots           *semaphore.Weighted
-	saleSearchSlots     *semaphore.Weighted
-	registrations       registrationQueue
 	pendingReads        pendingReads
 	// These bound the queries by which searches verify their records.
 	archiveSlots, registrySlots searchSemaphore
@@ -83,7 +82,7 @@ type session struct {
 func newSession(client *Client, ledger label.LedgerID) *session {
 	s := &session{
 		client: client, ledger: ledger, readBatches: map[uint64]*readBatch{}, queries: map[uint64]*queryCall{},
-		feedSlots: semaphore.NewWeighted(maxLedgerFeedReads), saleSearchSlots: semaphore.NewWeighted(maxConcurrentSelections), createdAt: time.Since(clockOrigin),
+		feedSlots: semaphore.NewWeighted(maxLedgerFeedReads), createdAt: time.Since(clockOrigin),
 	}
 	s.archiveSlots.freeCount, s.registrySlots.freeCount = maxConcurrentSelections, maxRegistryQueries
 	for index := range s.streams {
@@ -202,13 +201,14 @@ func (s *session) handleTick() {
 	if s.client.ctx.Err() != nil {
 		s.fatalError = ErrClosed
 	}
-	if s.fatalError != nil {
+	s.machine.SetExcludedLedgers(s.client.faults.getProvenFaults(), s.client.keyring.RetiredLedgers())
+	if s.fatalError != nil && !errors.Is(s.fatalError, ErrLedgerRetired) {
 		s.machine.FailOperations(s.fatalError)
 	}
 	if pacer := &s.machine.Pacer; s.now-s.scannedAt >= pacer.GetScanInterval() {
 		pacer.MaxRoundTrip, pacer.CallCount = s.client.findMaxRoundTrip(), s.client.inFlight.Load()
 		s.client.limiter.SetRoundTrip(pacer.MaxRoundTrip)
-		s.scannedAt = s.now
+		s.scannedAt, s.machine.IsLedgerDown = s.now, s.hasOutage()
 		s.machine.Scan()
 	}
 	s.pruneQueuedReads()

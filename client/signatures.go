@@ -8,8 +8,8 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// Sign adds the signature of an input's owner to an order, or that of the owner
-// or the operator to a redemption.
+// Sign adds the signature of an input's owner to an order, that of the owner
+// or the operator to a redemption, or that of its Signer to a cancellation.
 func (r *Request) Sign(signer Signer) {
 	r.addSignature(message.OwnerSignature{Owner: signer.PublicKey(), Signature: signer.Sign(r.ID)})
 }
@@ -76,4 +76,14 @@ func (r *Request) ListSigners(manifest *proof.Manifest) []receipt.PublicKey {
 		signers = append(signers, manifest.Ledgers[r.Ledger].OperatorKey)
 	}
 	return slices.Compact(signers)
+}
+
+// ListCancelSigners returns the distinct keys that may cancel an order: its named signers, and then the authority's.
+func (r *Request) ListCancelSigners(manifest *proof.Manifest) (signers []receipt.PublicKey) {
+	for key := range r.Order.Signers {
+		if !slices.Contains(signers, *key) && *key != manifest.AuthorityKey {
+			signers = append(signers, *key)
+		}
+	}
+	return append(signers, manifest.AuthorityKey)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 )
@@ -13,7 +14,7 @@ import (
 // is nil. With a non-nil error the outcome is also Pending. An order that
 // fails CheckRoute is not sent. After ErrOverloaded, this call has had no effect.
 func (c *Client) Submit(ctx context.Context, request *Request) (Outcome, error) {
-	return waitForResult(func(done func(Outcome, error)) { c.SubmitAsync(ctx, request, done) })
+	return waitForResult(func(done func(Outcome, error)) { c.submitRequest(ctx, request, c.hasSavedProof(request), done) })
 }
 
 // SubmitAsync is Submit without a goroutine or timer per request. It calls done
@@ -21,11 +22,22 @@ func (c *Client) Submit(ctx context.Context, request *Request) (Outcome, error) 
 // calls but must not block, and request may be reused once SubmitAsync returns. ctx is
 // only polled, so many calls can share one at no cost.
 func (c *Client) SubmitAsync(ctx context.Context, request *Request, done func(Outcome, error)) {
+	c.submitRequest(ctx, request, false, done)
+}
+
+func (c *Client) submitRequest(ctx context.Context, request *Request, wasSaved bool, done func(Outcome, error)) {
 	if err := request.Validate(c.keyring.LedgerCount()); err != nil {
 		done(Outcome{OrderID: request.ID}, fmt.Errorf("%w: %w", ErrInvalidRequest, err))
 		return
 	}
-	op := newOperation(ctx, request, done)
+	op := c.newOperation(ctx, request, done)
+	if wasSaved {
+		op.OnOutage = tracking.OutageSkip
+	}
+	if op.isOrder && !request.isNewAfterRetirement && c.keyring.RetiredLedgers().Contains(op.Destination) {
+		c.startWatch(op, request.Order.Sources()) // An earlier call may have sent it.
+		return
+	}
 	op.Encoded = request.AppendTo(op.expectedOutputs[len(op.expectedOutputs):])
 	if len(op.Encoded) > message.MaxRequestSize && !request.Kind.HasPayload() {
 		done(Outcome{OrderID: request.ID},
@@ -40,9 +52,9 @@ func (c *Client) SubmitAsync(ctx context.Context, request *Request, done func(Ou
 	sources, decider := request.getRoute()
 	unchecked := c.listUncheckedLedgers(sources, decider)
 	if unchecked.IsEmpty() || request.AllowUnavailable {
-		c.addTrackers(op, sources, decider)
+		c.addTrackers(op, sources)
 	} else {
-		go c.addTrackersIfReady(op, sources, decider, unchecked)
+		go c.addTrackersIfReady(op, sources, unchecked)
 	}
 }
 
@@ -51,48 +63,50 @@ func (c *Client) Watch(ctx context.Context, request *Request) (Outcome, error) {
 	if err := request.Validate(c.keyring.LedgerCount()); err != nil {
 		return Outcome{OrderID: request.ID}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	sources, decider := request.getRoute()
-	outcome, err := waitForResult(func(done func(Outcome, error)) {
-		op := newOperation(ctx, request, done)
-		op.watchedOrder = &request.Order
-		c.startOperation(op, sources, decider)
-	})
-	if outcome.Status == Saved && request.InputStates == nil && hasSeveralOwners(&request.Order) {
-		if err := c.checkOutputsAtSources(ctx, request, outcome.Receipts); err != nil {
-			return Outcome{OrderID: outcome.OrderID, Reference: outcome.Reference}, err
+	sources, _ := request.getRoute()
+	return waitForResult(func(done func(Outcome, error)) {
+		op := c.newOperation(ctx, request, done)
+		if c.hasSavedProof(request) {
+			op.OnOutage = tracking.OutageSkip
 		}
-	}
-	return outcome, err
+		c.startWatch(op, sources)
+	})
 }
 
-func (c *Client) startOperation(op *operation, sources label.Set, decider label.LedgerID) {
+func (c *Client) startWatch(op *operation, sources label.Set) {
 	if err := c.acquireSlot(); err != nil {
 		op.done(Outcome{OrderID: op.ID}, err)
 		return
 	}
-	c.addTrackers(op, sources, decider)
+	c.addTrackers(op, sources)
 }
 
 // addTrackersIfReady waits for a check of the readiness of unchecked.
-func (c *Client) addTrackersIfReady(op *operation, sources label.Set, decider label.LedgerID, unchecked label.Set) {
-	err := c.checkReadiness(op.Context, unchecked)
-	if err != nil {
+func (c *Client) addTrackersIfReady(op *operation, sources, unchecked label.Set) {
+	if err := c.checkReadiness(op.Context, unchecked); err != nil {
 		c.inFlight.Add(-1)
-		result := outcomeResult{operation: op, outcome: Outcome{OrderID: op.ID}, err: err}
-		result.finishCall(c)
+		op.result, op.cause = tracking.Failed, err
+		op.finishCall(c)
 		return
 	}
-	c.addTrackers(op, sources, decider)
+	c.addTrackers(op, sources)
 }
 
-func (c *Client) addTrackers(op *operation, sources label.Set, decider label.LedgerID) {
+func (c *Client) addTrackers(op *operation, sources label.Set) {
 	if op.isOrder && !c.ignoresRetirements {
-		c.startFaultMonitor() // finishAfterRetirementCheck waits for it.
+		c.startFaultMonitor() // It finds the issuers to skip, and completeAfterRetirementCheck waits for it.
 	}
 	ledgers := sources.Subtract(c.keyring.RetiredLedgers())
-	ledgers.Add(decider)
+	ledgers.Add(op.Destination)
 	for ledger := range ledgers.All() {
-		c.getSession(ledger).trackOperation(op, sources, decider)
+		c.getSession(ledger).trackOperation(op, sources)
+	}
+	c.addRegistrations(op)
+}
+
+func (c *Client) addRegistrations(op *operation) {
+	for issuer := range op.ListAwaitedIssuers().All() {
+		c.getSession(issuer).trackRegistration(op)
 	}
 }
 

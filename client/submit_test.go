@@ -66,10 +66,10 @@ var replicaLies = map[string]func(reply){
 	"other order's event":  func(r reply) { r.settled.ID[31] ^= 1; r.certifyRefusal(r.Ledger, message.EventRefused) },
 }
 
-// scriptReplies returns a transfer that ledger answers with answer. Other ledgers are silent.
+// scriptReplies returns a transfer that ledger answers with answer. Its issuer has registered it, and other ledgers are silent.
 func (n *fakeNetwork) scriptReplies(t *testing.T, ledger label.LedgerID, answer func(reply)) *Request {
 	request, settled := n.newTransfer(t)
-	n.setScript(fakeScript{decide: func(replica proof.ReplicaID, tag uint64, response *api.ResponseBatch) {
+	n.setScript(fakeScript{register: n.scriptRegistration(request), decide: func(replica proof.ReplicaID, tag uint64, response *api.ResponseBatch) {
 		if replica.Ledger == ledger {
 			answer(reply{replica, n, tag, response, settled})
 		}
@@ -281,6 +281,7 @@ func TestMaxInFlightAndClose(t *testing.T) {
 func BenchmarkSubmit(b *testing.B) {
 	network := startFakeNetwork(b)
 	request, settled := network.newTransfer(b)
+	registered := newRegistered(request, sourceLedger)
 	network.setScript(fakeScript{exchange: func(replica proof.ReplicaID, batch *api.RequestBatch, response *api.ResponseBatch) error {
 		for _, submit := range batch.Submits {
 			response.AcceptedTags = append(response.AcceptedTags, submit.Tag)
@@ -289,7 +290,11 @@ func BenchmarkSubmit(b *testing.B) {
 		for index, watch := range batch.Watches {
 			tags[index] = watch.Tag
 		}
-		network.addOutcomes(response, replica.Ledger, tags, slices.Repeat([]message.Event{settled}, len(tags))...)
+		event := settled
+		if replica.Ledger == sourceLedger {
+			event = registered
+		}
+		network.addOutcomes(response, replica.Ledger, tags, slices.Repeat([]message.Event{event}, len(tags))...)
 		return nil
 	}})
 	runPipelined(b, func(done func(isCorrect bool)) {

@@ -8,7 +8,6 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -24,50 +23,34 @@ func (h trackingHost) SendEntry(replica uint8, entry api.RequestEntry, linger ti
 }
 
 func (h trackingHost) EndOperation(ended *tracking.Operation, result tracking.Result, cause error) {
-	finished := &outcomeResult{operation: ended.Caller.(*operation), outcome: Outcome{OrderID: ended.ID}}
-	switch result {
-	case tracking.Canceled:
-		finished.outcome.Cause = h.explainDelay(cause)
-	case tracking.Failed:
-		finished.err = cause
-	case tracking.Pruned:
-		finished.err = fmt.Errorf("%w: the archive of ledger %d does not cover order %v", ErrPruned, h.ledger, ended.ID)
-	case tracking.Expired:
-		finished.outcome.Status, finished.outcome.Reason = Refused, message.ReasonExpired
-	case tracking.Shed:
-		finished.err = addLastError(fmt.Errorf("%w: request %v was not admitted before its deadline and has no effect; submit a new one", ErrOverloaded, ended.ID), cause)
-	}
-	h.queueCallback(finished)
+	op := ended.Caller.(*operation)
+	op.setResult(h.session, result, cause)
+	h.queueCallback(op)
 }
 
-// trackOperation starts op at the ledger of s. It takes the lock.
-func (s *session) trackOperation(op *operation, sources label.Set, decider label.LedgerID) {
+// trackOperation starts op at the ledger of s, as a source or the destination. It takes the lock.
+func (s *session) trackOperation(op *operation, sources label.Set) {
 	s.lock()
 	defer s.unlock()
-	s.machine.AddOperation(s.allocateTag(), &op.Operation, sources, decider)
+	s.machine.AddOperation(s.allocateTag(), &op.Operation, sources)
 	s.scheduleTick()
 }
 
-func (s *session) handleOutcome(replica *stream, tag uint64, result *outcomeResult) {
-	if result.err != nil {
-		s.needsRefresh = s.needsRefresh || errors.Is(result.err, proof.ErrUnknownEpoch)
-		s.machine.HandleError(replica.id.Index, tag, tracking.ErrorInvalidProof, fmt.Errorf("outcome from replica %v: %w", replica.id, result.err))
+// trackRegistration starts op at the ledger of s, as an issuer. It takes the lock.
+func (s *session) trackRegistration(op *operation) {
+	s.lock()
+	defer s.unlock()
+	s.machine.AddRegistration(s.allocateTag(), &op.Operation)
+	s.scheduleTick()
+}
+
+func (s *session) handleOutcome(replica *stream, tag uint64, verified *verifiedEvent) {
+	if verified.err != nil {
+		s.needsRefresh = s.needsRefresh || errors.Is(verified.err, proof.ErrUnknownEpoch)
+		s.machine.HandleError(replica.id.Index, tag, tracking.ErrorInvalidProof, fmt.Errorf("outcome from replica %v: %w", replica.id, verified.err))
 		return
 	}
-	outcome := &result.outcome
-	ended := s.machine.HandleOutcome(replica.id.Index, tag, outcome.OrderID, outcome.Status == Refused)
-	if ended == nil {
-		return
-	}
-	result.operation = ended.Caller.(*operation)
-	if result.operation.isOrder && outcome.Status == Saved {
-		result.err = result.operation.checkOutputs(s.ledger, outcome.Receipts)
-		if result.err != nil {
-			outcome.Status, outcome.Receipts = Pending, nil
-		}
-		for index := range outcome.Receipts {
-			s.client.faults.addTaint(&outcome.Receipts[index])
-		}
-	}
-	s.queueCallback(result)
+	s.machine.HandleEvent(replica.id.Index, tag, verified.id, verified.kind, func(tracked *tracking.Operation) error {
+		return tracked.Caller.(*operation).storeEvent(verified)
+	})
 }

@@ -33,13 +33,16 @@ type ProvenTrade struct {
 	Time    receipt.Timestamp
 }
 
-// EncodeTradeProof returns the file that proves a Saved order to VerifyTradeProof. The authority also
-// accepts it when it retires the destination. request must have its InputStates and
+// EncodeTradeProof returns the file that proves a Saved order to VerifyTradeProof.
+// request must have its InputStates and
 // all signatures. It sends nothing, and does not verify the signatures again.
 func (c *Client) EncodeTradeProof(request *Request, outcome *Outcome) ([]byte, error) {
 	if request.Kind != message.RequestOrder || outcome.Status != Saved || outcome.OrderID != request.ID {
 		return nil, fmt.Errorf("%w: request %v has kind %v and outcome %v is %v, expected one order that is SAVED",
 			ErrInvalidRequest, request.ID, request.Kind, outcome.OrderID, outcome.Status)
+	}
+	if !outcome.IsTrade() {
+		return nil, fmt.Errorf("%w: order %v is SAVED, but the certificate of its destination is lost", ErrLedgerRetired, request.ID)
 	}
 	err := request.checkSignersComplete()
 	if err != nil {
@@ -79,6 +82,8 @@ func (c *Client) fetchTradeProof(ctx context.Context, outcome *Outcome) (encoded
 	switch {
 	case outcome.IsUnknownID:
 		return nil, fmt.Errorf("%w: no ledger has order %v", ErrNotFound, id)
+	case event.Kind == message.EventRegistered:
+		return nil, fmt.Errorf("%w: order %v is SAVED, but the certificate of its destination is lost", ErrLedgerRetired, id)
 	case event.Kind != message.EventSettled || len(event.Inputs) == 0:
 		return nil, fmt.Errorf("%w: request %v is %v, expected an order that is SAVED", ErrInvalidRequest, id, outcome.Status)
 	}

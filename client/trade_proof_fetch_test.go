@@ -54,7 +54,7 @@ func TestFetchedTradeProofVerifies(t *testing.T) {
 			network.addOutcomes(response, destinationLedger, []uint64{1}, event)
 			certified, err := proof.ParseCertifiedHeader(response.Headers[0].CertifiedHeader)
 			requireNoError(t, err)
-			outcome := Outcome{Status: Saved, OrderID: request.ID, certified: &certified, event: response.Outcomes[0].Event, eventCount: 1}
+			outcome := Outcome{Status: Saved, OrderID: request.ID, certifiedEvent: certifiedEvent{certified: &certified, event: response.Outcomes[0].Event, eventCount: 1}}
 			file, err := network.client.fetchTradeProof(newContext(t, hangTimeout), &outcome)
 			requireNoError(t, err)
 			_, err = VerifyTradeProof(network.client.Manifest(), file)

@@ -19,7 +19,7 @@ var ErrProofNotWritten = errors.New("the proof of the trade could not be written
 func (o *Outcome) IsTrade() bool { return o.Status == Saved && o.Event().Kind == message.EventSettled }
 
 // SaveTradeProof durably writes the proof of a Saved order to the client's profile, unless it is
-// there, and returns its path. The proof is the buyer's claim if the destination is retired.
+// there, and returns its path.
 // With request it sends nothing. If request is nil, it reads the order as ExportTradeProof does.
 func (c *Client) SaveTradeProof(ctx context.Context, request *Request, outcome *Outcome) (path string, err error) {
 	if c.profile.Directory == "" {
@@ -68,6 +68,13 @@ func (c *Client) findSavedTradeProof(id receipt.OrderID) *savedTradeProof {
 		}
 	}
 	return nil
+}
+
+// hasSavedProof reports whether the profile shows that the issuers have had the order of request. The proof of a fast order does not.
+func (c *Client) hasSavedProof(request *Request) bool {
+	header := &request.Order.Header
+	mayBeUnregistered := header.Mode == receipt.ModeFast && header.NamesIssuers()
+	return request.Kind == message.RequestOrder && !mayBeUnregistered && c.loadTradeProof(header.Destination, request.ID) != nil
 }
 
 // loadTradeProof is findSavedTradeProof for a known destination.

@@ -32,7 +32,7 @@ func TestTradeProofNeedsSignaturesAndTheDestinationsSettlement(t *testing.T) {
 		network.addOutcomes(response, altered.certifier, []uint64{1}, altered.event)
 		certified, err := proof.ParseCertifiedHeader(response.Headers[0].CertifiedHeader)
 		requireNoError(t, err)
-		outcome := Outcome{certified: &certified, event: response.Outcomes[0].Event, eventCount: 1}
+		outcome := Outcome{certifiedEvent: certifiedEvent{certified: &certified, event: response.Outcomes[0].Event, eventCount: 1}}
 		signedOrder, err := EncodeOrderFile(network.client.Network(), altered.request)
 		requireNoError(t, err)
 		file, err := encodeFile(tradeProofFile{network.client.newProofFile(tradeProofFormat, &outcome), signedOrder})

@@ -118,7 +118,7 @@ func TestOutcomeByIDReportsUnverifiedInputs(t *testing.T) {
 			network.setReceiptScript(&view, label.Set{})
 			network.connectToLedgers(t)
 			network.setReceiptScript(&view, test.unreachable)
-			outcome := Outcome{Status: Saved, Receipts: settled.Receipts, event: settled.AppendTo(nil)}
+			outcome := Outcome{Status: Saved, Receipts: settled.Receipts, certifiedEvent: certifiedEvent{event: settled.AppendTo(nil)}}
 			network.client.VerifyInputs(ctx, &outcome)
 			for !test.expected && outcome.IsSearchUnverified && ctx.Err() == nil { // A loaded machine can delay an answer.
 				network.client.VerifyInputs(ctx, &outcome)

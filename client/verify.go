@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
@@ -19,34 +18,14 @@ import (
 // are not verified again.
 const headerCacheSize = 16
 
-// outcomeResult is an outcome whose proof has been checked, or the error of that check.
-type outcomeResult struct {
-	outcome Outcome
-	err     error
-	// operation is set once the result completes it.
-	operation *operation
-	// awaitedIssuers must have the settlement of a sale before the caller gets Saved.
-	awaitedIssuers label.Set
-	route          saleRoute
-}
-
-func (r *outcomeResult) finishCall(c *Client) {
-	now, reason := time.Since(clockOrigin), r.outcome.Reason
-	if r.outcome.IsRecorded() && (reason == message.ReasonExpired || reason == message.ReasonIssuerUnresponsive) {
-		c.limiter.ReleaseExpiredPermit(now, r.operation.permit)
-	} else {
-		c.limiter.ReleasePermit(now, r.operation.permit, r.outcome.IsRecorded())
-	}
-	r.outcome.Reference, r.outcome.IsSearchUnverified = r.operation.reference, r.operation.isSearchUnverified
-	switch {
-	case r.err != nil || !r.operation.isOrder || r.outcome.Status != Saved || c.ignoresRetirements:
-		r.operation.done(r.outcome, r.err)
-	case c.faults.isInitialized() && c.hasRecentReport(r.outcome.certified.Header.Ledger):
-		c.finishAfterDelivery(r)
-	default:
-		c.inFlight.Add(1)
-		go c.finishAfterRetirementCheck(new(*r))
-	}
+// verifiedEvent is an event whose proof has been checked, or the error of that check.
+type verifiedEvent struct {
+	certifiedEvent
+	kind     message.EventKind
+	id       receipt.OrderID
+	reason   message.Reason
+	receipts []message.ReceiptView
+	err      error
 }
 
 type verifiedHeader struct {
@@ -61,7 +40,7 @@ const outcomeChunkSize = 64
 // outcomeVerifier is the scratch space for the outcomes of one response batch.
 type outcomeVerifier struct {
 	headers   map[uint64]verifiedHeader
-	results   [outcomeChunkSize]outcomeResult
+	results   [outcomeChunkSize]verifiedEvent
 	events    [outcomeChunkSize][]byte
 	leaves    [outcomeChunkSize]proof.Hash
 	paths     merkle.PathVerifier
@@ -95,18 +74,13 @@ func (s *session) handleOutcomes(replica *stream, batch *api.ResponseBatch) {
 }
 
 // verifyOutcomes returns one result per response, valid until the next call.
-func (v *outcomeVerifier) verifyOutcomes(responses []*api.Outcome) []outcomeResult {
+func (v *outcomeVerifier) verifyOutcomes(responses []*api.Outcome) []verifiedEvent {
 	for index, response := range responses {
 		v.events[index] = response.Event
 	}
 	leaves := merkle.AppendLeafHashes(v.leaves[:0], v.events[:len(responses)])
 	for index, response := range responses {
-		result := &v.results[index]
-		result.outcome, result.err = v.verifyEvent(response, leaves[index])
-		if result.outcome.Status == Saved {
-			result.awaitedIssuers, result.route = listIssuers(v.event.Receipts), newSaleRoute(&v.event)
-			result.awaitedIssuers.Remove(result.outcome.certified.Header.Ledger)
-		}
+		v.results[index].err = v.verifyEvent(&v.results[index], response, leaves[index])
 	}
 	return v.results[:len(responses)]
 }
@@ -141,38 +115,35 @@ func (c *Client) getCertifiedHeight(ledger label.LedgerID) uint64 {
 	return 0
 }
 
-func (v *outcomeVerifier) verifyEvent(response *api.Outcome, leaf proof.Hash) (Outcome, error) {
+func (v *outcomeVerifier) verifyEvent(result *verifiedEvent, response *api.Outcome, leaf proof.Hash) error {
 	header, found := v.headers[response.Height]
 	switch {
 	case !found:
-		return Outcome{}, fmt.Errorf("%w: no header for height %d", proof.ErrInvalidProof, response.Height)
+		return fmt.Errorf("%w: no header for height %d", proof.ErrInvalidProof, response.Height)
 	case header.err != nil:
-		return Outcome{}, header.err
+		return header.err
 	case !v.paths.VerifyPath(&header.certified.Header.EventsRoot, leaf, response.EventIndex, response.EventCount, response.Path):
-		return Outcome{}, fmt.Errorf("%w: height %d: the header does not commit to event %d of %d",
+		return fmt.Errorf("%w: height %d: the header does not commit to event %d of %d",
 			proof.ErrInvalidProof, response.Height, response.EventIndex, response.EventCount)
 	}
-	outcome := Outcome{
-		Status: Saved, certified: header.certified,
-		event: response.Event, path: response.Path, eventIndex: response.EventIndex, eventCount: response.EventCount,
-	}
 	event, reader := &v.event, codec.NewReader(response.Event)
-	event.Receipts = allocateView()
+	event.Receipts = nil
+	if len(response.Event) > 0 && message.EventKind(response.Event[0]) != message.EventRegistered {
+		event.Receipts = allocateView()
+	}
 	reader.Advance(event.DecodeAt(reader.Position()))
 	if len(event.Receipts) == 0 {
 		event.Receipts = nil
 	}
-	err := reader.Finish()
-	switch {
-	case err != nil:
-		return Outcome{}, err
-	case !event.Kind.IsOutcome():
-		return Outcome{}, fmt.Errorf("%w: event %v is not an outcome", proof.ErrInvalidProof, event.Kind)
-	case event.Kind == message.EventRefused || event.Kind == message.EventRejected:
-		outcome.Status = Refused
+	if err := reader.Finish(); err != nil {
+		return err
 	}
-	outcome.OrderID, outcome.Reason, outcome.Receipts = event.ID, event.Reason, event.Receipts
-	return outcome, nil
+	if !event.Kind.IsOutcome() && event.Kind != message.EventRegistered {
+		return fmt.Errorf("%w: event %v is not an outcome", proof.ErrInvalidProof, event.Kind)
+	}
+	result.certifiedEvent = certifiedEvent{header.certified, response.Event, response.Path, response.EventIndex, response.EventCount}
+	result.kind, result.id, result.reason, result.receipts = event.Kind, event.ID, event.Reason, event.Receipts
+	return nil
 }
 
 // allocateView returns one view, into which a typical receipt decodes without a further allocation.

@@ -111,7 +111,7 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 		return err
 	}
 	r.core = core
-	r.watches = watch.NewSet(r.loop, r.engine, state, r.store, r.isCopyingHistory)
+	r.watches = watch.NewSet(r.loop, r.engine, state, r.endpoint, r.store, r.isCopyingHistory)
 	r.memoryGuard = memoryguard.New(r.loop, memoryguard.Config{
 		Ledger: state, ListLedgers: config.Keyring.RemainingLedgers,
 		MemoryBytes: config.Options.Detection.ReceiptMemoryBytes, FrameKind: FrameMemoryShortage,

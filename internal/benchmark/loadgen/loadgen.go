@@ -42,8 +42,8 @@ var ErrStalled = errors.New("the run stalled")
 type Options struct {
 	// Profile holds the operator keys, which sign issues and redemptions.
 	Profile identity.Profile
-	// Confirmed selects confirmed mode for transfers.
-	Confirmed bool
+	// Fast asks for fast outcomes of the orders that allow them.
+	Fast bool
 	// DropShed drops a timed operation that fails with client.ErrOverloaded, and those that need its outputs,
 	// so that a burst above the capacity leaves no backlog in the generator.
 	DropShed bool

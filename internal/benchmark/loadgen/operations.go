@@ -190,6 +190,9 @@ func (r *runner) buildOrder(current *task, request *client.Request) (err error) 
 		return err
 	}
 	order.SetIssuers(states)
+	if r.Fast && order.AllowsFastMode() {
+		order.Header.Mode, request.Fast = receipt.ModeFast, true
+	}
 	request.ID = request.ComputeID(r.client.Network())
 	r.maybeForceSample(request)
 	if current.operationType != workload.Transfer {

@@ -61,7 +61,8 @@ func (r *runner) handleOutcome(current *task, outcome *client.Outcome, err error
 		r.finishTask(current, err)
 	case current.mayRetry(outcome.Reason) && r.measureElapsed()-current.started < maxRetryDuration:
 		r.countRetry(outcome.Reason.String())
-		if outcome.Reason == message.ReasonDestinationUnresponsive || outcome.Reason == message.ReasonIssuerUnresponsive {
+		if outcome.Reason == message.ReasonDestinationUnresponsive || outcome.Reason == message.ReasonIssuerUnresponsive ||
+			outcome.Reason == message.ReasonSourceUnresponsive {
 			// That ledger has been silent for 10 s, so early retries would only load the source.
 			current.retryCount = max(current.retryCount, maxRetryDoublings)
 		}
@@ -77,7 +78,8 @@ const maxRetryDuration = time.Hour
 // mayRetry reports whether honest ledgers can refuse a valid operation for reason.
 func (t *task) mayRetry(reason message.Reason) bool {
 	switch reason {
-	case message.ReasonExpired, message.ReasonDestinationUnresponsive, message.ReasonIssuerUnresponsive, message.ReasonNotConfirmed, message.ReasonDisputed:
+	case message.ReasonExpired, message.ReasonDestinationUnresponsive, message.ReasonIssuerUnresponsive, message.ReasonSourceUnresponsive,
+		message.ReasonNotConfirmed, message.ReasonDisputed:
 		return true
 	case message.ReasonInputNotActive, message.ReasonInputMismatch:
 		// A source may export an earlier attempt after the destination has refused it.

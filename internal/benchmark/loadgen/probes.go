@@ -57,7 +57,7 @@ func (r *runner) sendDoubleSpendProbe(saved *task) {
 	spent := &saved.inputs[0]
 	destination := label.LedgerID((int(saved.destination) + 1) % len(r.operatorKeys))
 	request := client.NewOrder(r.client.Network(), receipt.Order{
-		Header: receipt.OrderHeader{Destination: destination, Deadline: r.computeDeadline(), Mode: receipt.ModeFast},
+		Header: receipt.OrderHeader{Destination: destination, Deadline: r.computeDeadline()},
 		Items:  []receipt.Item{receipt.NewTransfer(&spent.state, spent.state.Owner)},
 	}, []receipt.State{spent.state.Clone()})
 	request.Sign(spent.owner.signer)

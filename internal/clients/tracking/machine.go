@@ -18,6 +18,8 @@ import (
 // timeout, and so notices their canceled contexts up to a silence timeout late.
 const maxFullScanCount = 32
 
+const maxTime = time.Duration(math.MaxInt64)
+
 // Host connects a Machine to the replicas of its ledger, which it names by index.
 // No method calls back into the Machine.
 type Host interface {
@@ -27,7 +29,7 @@ type Host interface {
 	CanSend(replica uint8) bool
 	// SendEntry copies entry into a batch that leaves within linger of the previous one.
 	SendEntry(replica uint8, entry api.RequestEntry, linger time.Duration)
-	// EndOperation reports an end without a certified event. cause is the last error, or nil.
+	// EndOperation is called once for each operation. cause is the last error, or nil.
 	EndOperation(operation *Operation, result Result, cause error)
 }
 
@@ -36,6 +38,8 @@ type Machine struct {
 	Pacer Pacer
 	// Suspect is the replica that was last slow or wrong. It is asked last.
 	Suspect uint8
+	// IsLedgerDown makes the next scans apply each Operation.OnOutage.
+	IsLedgerDown bool
 
 	host     Host
 	ledger   label.LedgerID
@@ -45,9 +49,12 @@ type Machine struct {
 	replicas [proof.ReplicaCount]replicaState
 	view     uint64
 	sample   watcherSample
+	// faulty and retired are the arguments of SetExcludedLedgers.
+	faulty, retired label.Set
 	// submitEntry and watchEntry are the scratch space of sendTracker.
-	submitEntry api.Submit
-	watchEntry  api.Watch
+	submitEntry    api.Submit
+	watchEntry     api.Watch
+	encodedIssuers []byte
 }
 
 type replicaState struct {
@@ -72,20 +79,31 @@ func (m *Machine) SetTime(now time.Duration) { m.now = now }
 func (m *Machine) Len() int { return m.trackers.count }
 
 // AddOperation submits or watches operation under tag, which the host must not reuse.
-// Call it on the Machine of decider and of each of sources.
-func (m *Machine) AddOperation(tag uint64, operation *Operation, sources label.Set, decider label.LedgerID) {
+// Call it on the Machine of its Destination and of each of sources.
+func (m *Machine) AddOperation(tag uint64, operation *Operation, sources label.Set) {
 	hasOneSource := sources.Len() == 1
-	t := m.trackers.insertTracker(tracker{
-		Operation: operation, tag: tag, startedAt: m.now,
-		isDecider: m.ledger == decider, isOnlySource: hasOneSource && sources.Contains(m.ledger),
+	m.addTracker(tracker{
+		Operation: operation, tag: tag,
+		isDecider: m.ledger == operation.Destination, isOnlySource: hasOneSource && sources.Contains(m.ledger),
 		isWatch:      operation.Encoded == nil || !sources.Contains(m.ledger),
 		awaitsSource: hasOneSource && !sources.Contains(m.ledger) && m.now >= operation.ExpiresAt,
 	})
+}
+
+// AddRegistration watches this issuer's registration of operation under tag. Call it on the
+// Machine of each of Operation.ListAwaitedIssuers, also if that has the operation as a source.
+func (m *Machine) AddRegistration(tag uint64, operation *Operation) {
+	m.addTracker(tracker{Operation: operation, tag: tag, isRegistration: true, isWatch: true})
+}
+
+func (m *Machine) addTracker(added tracker) {
+	added.addedAt, added.startedAt = m.now, m.now
+	t := m.trackers.insertTracker(added)
 	m.Pacer.addRetryBudget(retryBudgetPerRequest)
 	m.advanceTracker(t)
 	if t.sent != 0 && !t.isBroadcast {
 		t.idleUntil = m.now + m.Pacer.getSilenceTimeout(t.isWatch)
-		if t.isWatch && t.isDecider {
+		if t.isWatch && t.needsEvent() {
 			m.maybeSampleWatch(t)
 		}
 	}
@@ -96,14 +114,18 @@ func (m *Machine) Scan() {
 	m.Pacer.addRetryBudget(retryBudgetPerScan)
 	dueTime := m.now
 	if m.trackers.count <= maxFullScanCount {
-		dueTime = math.MaxInt64
+		dueTime = maxTime
 	}
-	m.trackers.scanTrackers(dueTime, m.advanceTracker)
+	m.scanTrackers(dueTime, m.advanceTracker)
+}
+
+func (m *Machine) scanTrackers(dueTime time.Duration, visit func(*tracker)) {
+	m.trackers.scanTrackers(dueTime, visit, m.discardTracker)
 }
 
 // FailOperations ends every operation with Failed.
 func (m *Machine) FailOperations(cause error) {
-	m.trackers.scanTrackers(math.MaxInt64, func(t *tracker) {
+	m.scanTrackers(maxTime, func(t *tracker) {
 		t.lastError = cause
 		m.endTracker(t, Failed)
 	})
@@ -111,7 +133,7 @@ func (m *Machine) FailOperations(cause error) {
 
 // HandleDisconnect advances every operation as if nothing had been sent to replica.
 func (m *Machine) HandleDisconnect(replica uint8) {
-	m.trackers.scanTrackers(math.MaxInt64, func(t *tracker) {
+	m.scanTrackers(maxTime, func(t *tracker) {
 		if t.sent.Contains(replica) {
 			t.sent.Remove(replica)
 			m.advanceTracker(t)
@@ -144,7 +166,7 @@ func (m *Machine) enterView(view uint64) {
 		return
 	}
 	m.Suspect = previous
-	m.trackers.scanTrackers(math.MaxInt64, func(t *tracker) {
+	m.scanTrackers(maxTime, func(t *tracker) {
 		if !t.isWatch && t.accepted == 0 && t.sent.Contains(previous) && !t.sent.Contains(leader) {
 			t.startedAt = m.now
 			m.sendTracker(t, leader)

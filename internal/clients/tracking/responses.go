@@ -1,12 +1,10 @@
 package tracking
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -30,22 +28,10 @@ func (m *Machine) Prefetch(tag uint64) {
 	}
 }
 
-// HandleOutcome takes an outcome event of request id, whose proof the host has
-// verified. It returns the operation that the event ends, or nil.
-func (m *Machine) HandleOutcome(replica uint8, tag uint64, id receipt.OrderID, isRefusal bool) *Operation {
-	if tag == m.sample.tag {
-		m.recordSampleOutcome(replica)
-	}
-	t := m.trackers.findTracker(tag)
-	if t == nil {
-		return nil
-	}
-	if id != t.ID {
-		m.HandleError(replica, tag, ErrorInvalidProof, fmt.Errorf("%w: event is of request %v, expected %v", proof.ErrInvalidProof, id, t.ID))
-		return nil
-	}
+// recordAnswerTime takes the replica that was the first to send the event of t.
+func (m *Machine) recordAnswerTime(t *tracker, replica uint8) {
 	m.replicas[replica].decidedAt = m.now
-	if t.isDecider {
+	if t.needsEvent() {
 		m.Pacer.outcome.addSample(t.startedAt, m.now)
 	}
 	if t.isBroadcast && t.isWatch {
@@ -54,21 +40,24 @@ func (m *Machine) HandleOutcome(replica uint8, tag uint64, id receipt.OrderID, i
 			m.Suspect = watcher
 		}
 	}
-	if t.isDecider || isRefusal && t.isOnlySource {
-		return m.completeTracker(t)
-	}
-	t.accepted = AllReplicas
-	return nil
 }
 
 // HandleAccepted takes an entry of api.ResponseBatch.AcceptedTags.
 func (m *Machine) HandleAccepted(replica uint8, tag uint64) {
 	m.replicas[replica].decidedAt = m.now
 	t := m.trackers.findTracker(tag)
-	if t == nil || t.isDecider {
+	if t == nil || t.isDecider || t.isRegistration && t.SettledHeight == 0 {
 		return
 	}
 	t.accepted.Add(replica)
+	if t.isRegistration {
+		if t.accepted.HasHonestReplica() {
+			m.assumeRegistration(t)
+		} else {
+			m.broadcastTracker(t)
+		}
+		return
+	}
 	if t.errorCount > 0 {
 		t.isShed.Store(false)
 	}
@@ -78,7 +67,7 @@ func (m *Machine) HandleAccepted(replica uint8, tag uint64) {
 
 // isCoveredBy reports whether the replica searched every block that can have the decision.
 func (t *tracker) isCoveredBy(response *api.NotFound) bool {
-	if response.Covered || response.FirstHeight == 0 {
+	if response.Covered || response.FirstHeight == 0 || t.isRegistration {
 		return response.Covered
 	}
 	if t.isDecider {
@@ -101,9 +90,9 @@ func (m *Machine) HandleNotFound(replica uint8, response *api.NotFound) {
 	}
 	wasPruned := t.isPruned()
 	switch {
-	case (t.isDecider || t.isOnlySource) && t.isCoveredBy(response):
+	case (t.needsEvent() || t.isOnlySource) && t.isCoveredBy(response):
 		t.expired.Add(replica)
-	case t.isDecider:
+	case t.needsEvent():
 		t.pruned.Add(replica)
 	default:
 		t.accepted.Add(replica) // This source has nothing to add to the decider's answer.
@@ -112,7 +101,7 @@ func (m *Machine) HandleNotFound(replica uint8, response *api.NotFound) {
 	if t.isOnlySource && t.uncovered.HasHonestReplica() {
 		t.isSourcePruned.Store(true)
 	}
-	isShed := t.isShed.Load()
+	isShed := t.isShed.Load() && !t.isRegistration
 	switch {
 	case t.isExpired() && isShed && t.isOnlySource:
 		m.endTracker(t, Shed)
@@ -129,7 +118,7 @@ func (m *Machine) HandleNotFound(replica uint8, response *api.NotFound) {
 			t.retryAt = m.now + lastArchiveTimeout
 		}
 	default:
-		if !t.isDecider && !t.isBroadcast && m.now >= t.ExpiresAt {
+		if !t.needsEvent() && !t.isBroadcast && m.now >= t.ExpiresAt {
 			t.retryAt = m.now + sourceSearchDelay
 		}
 		t.isBroadcast = true

@@ -11,7 +11,7 @@ import (
 
 func TestLateWatchWaitsForRejectionOfOnlySource(t *testing.T) {
 	host := newFakeHost(t, destinationLedger, 0, 0)
-	host.AddOperation(1, &Operation{Context: t.Context(), ExpiresAt: startTime - time.Minute}, label.NewSet(sourceLedger), destinationLedger)
+	host.AddOperation(1, &Operation{Destination: destinationLedger, Context: t.Context(), ExpiresAt: startTime - time.Minute}, label.NewSet(sourceLedger))
 	expireEntry := func(m *Machine, entry sentEntry) {
 		m.HandleNotFound(entry.replica, &api.NotFound{Tag: entry.tag, Covered: true})
 	}
@@ -28,9 +28,9 @@ func TestLateWatchWaitsForRejectionOfOnlySource(t *testing.T) {
 func TestLateWatchEndsEarlyIfTheOnlySourceIsPruned(t *testing.T) {
 	for prunedCount, expected := range map[uint8][]Result{1: nil, 2: {Expired}, 4: {Expired}} {
 		source, destination := newFakeHost(t, sourceLedger, 0, 0), newFakeHost(t, destinationLedger, 0, 0)
-		operation := &Operation{Context: t.Context(), ExpiresAt: startTime - time.Minute}
+		operation := &Operation{Destination: destinationLedger, Context: t.Context(), ExpiresAt: startTime - time.Minute}
 		for _, host := range []*fakeHost{source, destination} {
-			host.AddOperation(1, operation, label.NewSet(sourceLedger), destinationLedger)
+			host.AddOperation(1, operation, label.NewSet(sourceLedger))
 		}
 		const callTimeout = 3 * time.Second
 		source.runFor(callTimeout, func(m *Machine, entry sentEntry) {

@@ -17,10 +17,10 @@ const (
 	// Scans visit an old tracker less often, because a ledger that is down leaves many.
 	agePerIdleTime = 8
 	maxIdleTime    = time.Second
-	// Within expiryLeadTime of the deadline, all replicas of the decider watch an overdue order.
+	// Within expiryLeadTime of the deadline, all replicas of the decider and the issuers watch an overdue order.
 	// A watch that starts before the deadline proves the expiry without an archive search.
 	expiryLeadTime = 2 * time.Second
-	// A replica ends a watch at its deadline. An abandoned one is canceled if that is over minCanceledLifetime away.
+	// A replica ends the watch of a decision at its deadline. An abandoned one is canceled if that is over minCanceledLifetime away.
 	minCanceledLifetime = 30 * time.Second
 	// bytesPerRetryToken makes a large request cost more of the retry budget.
 	bytesPerRetryToken = 2 << 10
@@ -38,11 +38,13 @@ func (m *Machine) advanceTracker(t *tracker) {
 	t.idleUntil = m.now + min(age/agePerIdleTime, maxIdleTime)
 	switch {
 	case t.isCompleted.Load():
-		m.maybeCancelWatch(t)
-		m.trackers.deleteTracker(t)
+		m.discardTracker(t)
 	case t.Context.Err() != nil:
-		m.maybeCancelWatch(t)
 		m.endTracker(t, Canceled)
+	case m.isExcluded(t):
+		m.skipTracker(t)
+	case m.hasOutage(t):
+		m.applyOutagePolicy(t)
 	case t.isExpired():
 		if m.now >= t.retryAt || t.isSourcePruned.Load() && m.now >= t.retryAt-sourceProofTimeout+prunedSourceTimeout {
 			m.endTracker(t, Expired)
@@ -58,7 +60,7 @@ func (m *Machine) advanceTracker(t *tracker) {
 			t.sent, t.startedAt = t.accepted|t.expired, m.now
 		}
 		m.broadcastTracker(t)
-	case t.isDecider && t.isWatch && t.ExpiresAt-m.now < expiryLeadTime && age > m.Pacer.getSilenceTimeout(true):
+	case t.needsEvent() && t.isWatch && t.ExpiresAt-m.now < expiryLeadTime && age > m.Pacer.getSilenceTimeout(true):
 		m.broadcastTracker(t)
 	default:
 		m.advanceUnicast(t)
@@ -66,15 +68,24 @@ func (m *Machine) advanceTracker(t *tracker) {
 }
 
 // maybeCancelWatch frees the memory that t holds at the replicas, which counts toward the client's quota.
-func (m *Machine) maybeCancelWatch(t *tracker) {
-	if !t.isWatch || t.ExpiresAt-m.now <= minCanceledLifetime {
-		return
+// It reports false if a replica's queue is full.
+func (m *Machine) maybeCancelWatch(t *tracker) (isCanceled bool) {
+	isLongLived := t.isWatch && t.ExpiresAt-m.now > minCanceledLifetime
+	if !t.isRegistration && !isLongLived {
+		return true
 	}
+	t.sent &^= t.accepted | t.expired | t.pruned
 	for replica := range uint8(proof.ReplicaCount) {
-		if (t.sent &^ t.accepted).Contains(replica) && m.host.CanSend(replica) {
+		switch {
+		case !t.sent.Contains(replica):
+		case m.host.CanSend(replica):
 			m.host.SendEntry(replica, &api.Query{Tag: t.tag, Kind: api.QueryCancel, Body: t.ID[:]}, m.Pacer.GetLinger())
+			t.sent.Remove(replica)
+		case m.host.IsDisconnected(replica):
+			t.sent.Remove(replica)
 		}
 	}
+	return t.sent == 0
 }
 
 // advanceUnicast sends t to one replica at a time. On a delay or a failure it
@@ -157,13 +168,27 @@ func (m *Machine) sendTracker(t *tracker, replica uint8) {
 	// Past the deadline, a repeated submission would only cost a signature check.
 	if t.isWatch || m.now >= t.ExpiresAt && (t.submitted.Contains(replica) || t.expired != 0) {
 		// The outcome is two blocks away, so a watch can wait for other entries.
-		m.watchEntry.Tag, m.watchEntry.OrderId = t.tag, t.ID[:]
-		m.host.SendEntry(replica, &m.watchEntry, 2*m.Pacer.GetLinger())
+		m.host.SendEntry(replica, m.buildWatch(t), 2*m.Pacer.GetLinger())
 		return
 	}
 	t.submitted.Add(replica)
 	m.submitEntry.Tag, m.submitEntry.Request = t.tag, t.Encoded
 	m.host.SendEntry(replica, &m.submitEntry, m.Pacer.GetLinger())
+}
+
+// buildWatch returns an entry that is valid until the next call.
+func (m *Machine) buildWatch(t *tracker) *api.Watch {
+	entry := &m.watchEntry
+	entry.Tag, entry.OrderId, entry.IsRegistration = t.tag, t.ID[:], t.isRegistration
+	entry.Destination, entry.Issuers, entry.SettledHeight = 0, nil, 0
+	if t.isRegistration {
+		entry.Destination, entry.SettledHeight = uint32(t.Destination), t.SettledHeight
+		if t.Issuers.Len() > 1 {
+			m.encodedIssuers = t.Issuers.AppendTo(m.encodedIssuers[:0])
+			entry.Issuers = m.encodedIssuers
+		}
+	}
+	return entry
 }
 
 func (m *Machine) scheduleRetry(t *tracker, replica uint8, class ErrorClass) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -40,8 +41,8 @@ func newFakeHost(t testing.TB, ledger label.LedgerID, disconnected ReplicaSet, o
 	h.Machine = NewMachine(h, ledger, testLinger, 1)
 	h.SetTime(startTime)
 	for tag := range orderCount {
-		operation := &Operation{Context: t.Context(), Encoded: []byte{1}, ExpiresAt: startTime + lifetime}
-		h.AddOperation(tag, operation, label.NewSet(sourceLedger), destinationLedger)
+		operation := &Operation{Destination: destinationLedger, Context: t.Context(), Encoded: []byte{1}, ExpiresAt: startTime + lifetime}
+		h.AddOperation(tag, operation, label.NewSet(sourceLedger))
 	}
 	return h
 }
@@ -66,6 +67,8 @@ func (h *fakeHost) runFor(duration time.Duration, answer func(*Machine, sentEntr
 		}
 	}
 }
+
+func storeNothing(*Operation) error { return nil }
 
 func ignoreEntry(*Machine, sentEntry)         {}
 func acceptEntry(m *Machine, entry sentEntry) { m.HandleAccepted(entry.replica, entry.tag) }
@@ -144,9 +147,9 @@ func TestOnlyTheSourceProvesThatShedOrderHadNoEffect(t *testing.T) {
 		"one of two sources":   {label.NewSet(sourceLedger, destinationLedger), ignoreEntry, Expired},
 	} {
 		source, destination := newFakeHost(t, sourceLedger, 0, 0), newFakeHost(t, destinationLedger, 0, 0)
-		operation := &Operation{Context: t.Context(), Encoded: []byte{1}, ExpiresAt: startTime + lifetime}
+		operation := &Operation{Destination: destinationLedger, Context: t.Context(), Encoded: []byte{1}, ExpiresAt: startTime + lifetime}
 		for _, host := range []*fakeHost{source, destination} {
-			host.AddOperation(0, operation, test.sources, destinationLedger)
+			host.AddOperation(0, operation, test.sources)
 			host.runFor(lifetime, shedEntry)
 		}
 		destination.runFor(2*MaxBackoff, expireEntry)
@@ -166,9 +169,9 @@ func TestLastReplicaCanSupplyOutcomeThatOthersHaveLost(t *testing.T) {
 			m.HandleNotFound(entry.replica, &api.NotFound{Tag: entry.tag})
 		}
 	})
-	ended := host.HandleOutcome(0, 0, receipt.OrderID{}, false)
+	host.HandleEvent(0, 0, receipt.OrderID{}, message.EventSettled, storeNothing)
 	host.runFor(lastArchiveTimeout, ignoreEntry)
-	if ended == nil || !slices.Equal(host.results, []Result{Pruned}) {
+	if !slices.Equal(host.results, []Result{Saved, Pruned}) {
 		t.Errorf("results are %v, expected the outcome of one order and Pruned for the other", host.results)
 	}
 }
@@ -188,7 +191,7 @@ func TestAllReplicasWatchOverdueOrderBeforeItsDeadline(t *testing.T) {
 
 func (h *fakeHost) countVisits(duration time.Duration) (visitCount int) {
 	for end := h.now + duration; h.now < end; h.now += h.Pacer.GetScanInterval() {
-		h.trackers.scanTrackers(h.now, func(t *tracker) {
+		h.scanTrackers(h.now, func(t *tracker) {
 			visitCount++
 			h.advanceTracker(t)
 		})

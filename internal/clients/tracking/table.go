@@ -64,9 +64,9 @@ func (table *trackerTable) deleteTracker(t *tracker) {
 	}
 }
 
-// scanTrackers considers, by tag, the trackers whose idleUntil is at most dueTime. It deletes
-// those of completed operations and calls visit with the others. visit may delete trackers.
-func (table *trackerTable) scanTrackers(dueTime time.Duration, visit func(*tracker)) {
+// scanTrackers considers, by tag, the trackers whose idleUntil is at most dueTime. It calls
+// discard with those of completed operations and visit with the others. Both may delete trackers.
+func (table *trackerTable) scanTrackers(dueTime time.Duration, visit, discard func(*tracker)) {
 	for _, number := range slices.Sorted(maps.Keys(table.pages)) {
 		page := table.pages[number]
 		for index := range page.trackers {
@@ -78,7 +78,7 @@ func (table *trackerTable) scanTrackers(dueTime time.Duration, visit func(*track
 			switch t := &page.trackers[index]; {
 			case t.Operation == nil || t.idleUntil > dueTime:
 			case t.isCompleted.Load():
-				table.deleteTracker(t)
+				discard(t)
 			default:
 				visit(t)
 			}

@@ -16,7 +16,7 @@ func TestTrackerScanSkipsIdleAndDeletesCompletedTrackers(t *testing.T) {
 		table.scanTrackers(time.Duration(index+1)*time.Second, func(found *tracker) {
 			visited = append(visited, table.findTracker(found.tag))
 			table.deleteTracker(found)
-		})
+		}, table.deleteTracker)
 		if !slices.Equal(visited, []*tracker{expected}) {
 			t.Fatalf("scan %d visited %v, expected only tag %d", index, visited, expected.tag)
 		}

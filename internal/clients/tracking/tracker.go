@@ -5,19 +5,29 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// Operation is one wait for the outcome of a request. It has one tracker at each ledger
-// involved, and the first final answer completes it. Their Machines may run concurrently.
+// Operation is one wait for the outcome of a request. It has one tracker for each role of
+// each ledger involved. Their Machines may run concurrently.
 type Operation struct {
 	isCompleted atomic.Bool
 	// isShed is set if a replica of the only source has shed the request, and none has accepted it.
 	isShed atomic.Bool
 	// isSourcePruned is set once the only source has answered that its archive no longer covers the request.
 	isSourcePruned atomic.Bool
+	commit         commitState
 
 	ID receipt.OrderID
+	// Destination is the ledger that decides the request.
+	Destination label.LedgerID
+	OnOutage    OutagePolicy
+	// Issuers are those of the order's header. If it is empty, the destination's decision is final.
+	Issuers label.Set
+	// SettledHeight is 0 unless the order's header names no issuers. It is then the destination's block that has settled
+	// it, Issuers are those of its outputs, and the operation waits only until they have applied that block's messages.
+	SettledHeight uint64
 	// Encoded is the request, or nil if the operation only watches.
 	Encoded []byte
 	// Caller is for the host.
@@ -31,7 +41,7 @@ type Operation struct {
 	PriorDeciderHeight, PriorSourceHeight uint64
 }
 
-// Result is why an operation ended without a certified event.
+// Result is why an operation ended.
 type Result uint8
 
 // The results.
@@ -40,13 +50,23 @@ const (
 	Canceled Result = iota
 	// Failed means that a retry cannot change the error.
 	Failed
-	// Pruned means that the decider's archive no longer covers the request.
+	// Pruned means that the archive of the decider, or of an issuer that is needed, no longer covers the request.
 	Pruned
 	// Expired means that a quorum has passed the deadline without a decision.
 	Expired
 	// Shed is Expired at the only source, which did not admit the request, so it has had no effect. An overload
 	// error alone ends no operation: a lying replica can send one and still submit the request.
 	Shed
+	// Saved means that the host has stored all the certificates that the request needs.
+	Saved
+	// Refused means that the last event that the host has stored is a final refusal.
+	Refused
+	// Abandoned means that the destination is retired, and that no issuer has registered the order or ever will.
+	Abandoned
+	// HalfApplied is Abandoned for only some of the issuers, so one of them lies.
+	HalfApplied
+	// Retired means that the destination is retired, and that no issuer is left to ask.
+	Retired
 )
 
 // tracker follows one operation at one ledger.
@@ -54,10 +74,11 @@ type tracker struct {
 	*Operation
 	tag uint64
 	// idleUntil is the time before which no timeout is due.
-	idleUntil    time.Duration
-	isDecider    bool // this ledger's outcome is the operation's
-	isWatch      bool // the request is not submitted to this ledger
-	isOnlySource bool // a rejection or an expiry at this ledger is final, as at the decider
+	idleUntil      time.Duration
+	isDecider      bool // this ledger's outcome is the operation's
+	isRegistration bool // the tracker waits for this issuer's Registered event
+	isWatch        bool // the request is not submitted to this ledger
+	isOnlySource   bool // a rejection or an expiry at this ledger is final, as at the decider
 	// awaitsSource is set if the operation started after its deadline, so that the only source must search its archive for a rejection.
 	awaitsSource bool
 
@@ -72,30 +93,35 @@ type tracker struct {
 
 	isBroadcast bool
 	// overdueWatcher is replaced if another replica then has the outcome first.
-	overdueWatcher     ReplicaSet
-	errorCount         int32
-	lastError          error
-	startedAt, retryAt time.Duration
+	overdueWatcher              ReplicaSet
+	errorCount                  int32
+	lastError                   error
+	addedAt, startedAt, retryAt time.Duration
 }
+
+// needsEvent is false at a source, whose acceptance needs no proof.
+func (t *tracker) needsEvent() bool { return t.isDecider || t.isRegistration }
 
 // prefetch loads the operation into the CPU's cache. In a loop of its own, the misses overlap.
 func (t *tracker) prefetch() { t.isCompleted.Load() }
 
-// completeTracker deletes t. It returns its operation, or nil if another tracker has completed that.
-func (m *Machine) completeTracker(t *tracker) *Operation {
-	operation := t.Operation
-	m.trackers.deleteTracker(t)
-	wasCompleted := operation.isCompleted.Swap(true)
-	if wasCompleted {
-		return nil
+// endTracker ends the operation of t, unless another tracker has done that.
+func (m *Machine) endTracker(t *tracker, result Result) {
+	if t.isRegistration && (result == Expired || result == Pruned) {
+		m.recordMissingRegistration(t, result == Pruned)
+		return
 	}
-	return operation
+	operation, cause := t.Operation, t.lastError
+	wasCompleted := operation.isCompleted.Swap(true)
+	m.discardTracker(t)
+	if !wasCompleted {
+		m.host.EndOperation(operation, result, cause)
+	}
 }
 
-func (m *Machine) endTracker(t *tracker, result Result) {
-	cause := t.lastError
-	operation := m.completeTracker(t)
-	if operation != nil {
-		m.host.EndOperation(operation, result, cause)
+// discardTracker deletes t, which has no answer. That of a registration stays until a scan can cancel its watches.
+func (m *Machine) discardTracker(t *tracker) {
+	if isCanceled := m.maybeCancelWatch(t); isCanceled || !t.isRegistration {
+		m.trackers.deleteTracker(t)
 	}
 }

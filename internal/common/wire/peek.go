@@ -12,6 +12,9 @@ func PeekExported(encoded []byte) (id receipt.OrderID, destination label.LedgerI
 	return receipt.OrderID(encoded[1:]), label.LedgerID(encoded[1+len(id)])
 }
 
+// PeekOrderID returns the ID of an encoded event whose kind has one.
+func PeekOrderID(encoded []byte) receipt.OrderID { return receipt.OrderID(encoded[1:]) }
+
 // PeekOutcome returns the kind and request ID of an encoded outcome event
 // without decoding the rest. It reports false for a history event.
 func PeekOutcome(encoded []byte) (kind message.EventKind, id receipt.OrderID, isOutcome bool) {

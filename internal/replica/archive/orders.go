@@ -37,6 +37,21 @@ type SearchResult struct {
 
 // SearchDecision finds the decision on id.
 func SearchDecision(store Store, id receipt.OrderID) (SearchResult, error) {
+	return searchEvents(store, id, rankDecision)
+}
+
+// SearchRegistration finds this issuer's Registered event for id.
+func SearchRegistration(store Store, id receipt.OrderID) (SearchResult, error) {
+	return searchEvents(store, id, func(event []byte, id receipt.OrderID) int {
+		if message.EventKind(event[0]) == message.EventRegistered && wire.PeekOrderID(event) == id {
+			return 1
+		}
+		return 0
+	})
+}
+
+// searchEvents finds the block with the event of the highest positive rank.
+func searchEvents(store Store, id receipt.OrderID, rankEvent func([]byte, receipt.OrderID) int) (SearchResult, error) {
 	// Pruning shrinks the archive during the search, and recovery extends it.
 	wasCovered, firstHeightBefore := CoversSince(store, getEarliestDecisionTime(id))
 	heights, err := findOrderHeights(store, id)
@@ -51,7 +66,7 @@ func SearchDecision(store Store, id receipt.OrderID) (SearchResult, error) {
 			return SearchResult{}, err
 		}
 		for _, event := range events.List {
-			rank := rankDecision(event, id)
+			rank := rankEvent(event, id)
 			if rank > highestRank {
 				highestRank, result.Events = rank, events
 			}

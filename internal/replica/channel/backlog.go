@@ -58,24 +58,10 @@ func (e *Endpoint) Backlogs() (backlogs []Backlog) {
 	return backlogs
 }
 
-// Position is the committed position of the channels with one peer.
-type Position struct {
-	// AcknowledgedHeight is the height up to which the peer has acknowledged all batches.
-	AcknowledgedHeight uint64
-	// LinkedHeight is the height of the peer's highest header that has delivered batches.
-	LinkedHeight uint64
-}
-
-// ListPositions returns the committed height and each peer's position at it. No block may be uncommitted.
-func (e *Endpoint) ListPositions() (height uint64, positions []Position) {
-	height = e.certified.Header.Height
-	for index := range e.peers {
-		peer := &e.peers[index]
-		position := Position{AcknowledgedHeight: height, LinkedHeight: peer.linkedHeight}
-		if peer.acknowledgedCount < peer.sentCount {
-			position.AcknowledgedHeight = max(e.config.State.readBatch(label.LedgerID(index), peer.acknowledgedCount+1).height, 1) - 1
-		}
-		positions = append(positions, position)
+// GetLinkedHeight returns the height of the highest header of peer that has delivered batches. No block may be uncommitted.
+func (e *Endpoint) GetLinkedHeight(peer label.LedgerID) uint64 {
+	if int(peer) >= len(e.peers) {
+		return 0
 	}
-	return height, positions
+	return e.peers[peer].linkedHeight
 }

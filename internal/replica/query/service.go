@@ -40,7 +40,6 @@ type Engine interface {
 type Channels interface {
 	Backlogs() []channel.Backlog
 	ListPeerHeights() []uint64
-	ListPositions() (height uint64, positions []channel.Position)
 }
 
 // Evidence finds other ledgers' statements. Its Find methods are safe on any thread.

@@ -74,6 +74,9 @@ func (l *outcomeLookups) addSearch(w *watch) {
 
 // StartLookups answers from recent blocks, and keeps one background task reading the archive.
 func (s *Set) StartLookups() {
+	if len(s.dueChecks) > 0 && !s.engine.HasUncommittedBlock() {
+		s.runChecks()
+	}
 	l := &s.lookups
 	l.byHeight = slices.DeleteFunc(l.byHeight, func(lookup heightLookup) bool {
 		index := slices.IndexFunc(l.recent, func(events *blockdata.Events) bool { return events.Certified.Header.Height == lookup.height })
@@ -93,7 +96,11 @@ func (s *Set) StartLookups() {
 			byHeight[index].events, byHeight[index].err = archive.ReadEvents(s.store, byHeight[index].height)
 		}
 		for index, w := range searches {
-			results[index], errs[index] = archive.SearchDecision(s.store, w.id)
+			search := archive.SearchDecision
+			if w.isRegistration {
+				search = archive.SearchRegistration
+			}
+			results[index], errs[index] = search(s.store, w.id)
 		}
 	}, func() {
 		l.isRunning = false
@@ -141,6 +148,8 @@ func (s *Set) finishSearch(w *watch, result archive.SearchResult, err error) {
 		s.failWatch(w, fmt.Errorf("search the archive: %w", err))
 	case result.Events == nil && !result.IsCovered && s.isCopyingHistory():
 		s.failWatch(w, fmt.Errorf("the history below height %d is still being copied", result.FirstHeight))
+	case result.Events == nil && w.isRegistration:
+		s.finishRegistrationSearch(w, result)
 	case result.Events == nil:
 		s.respondWithNotFound(w, result)
 	default:

@@ -1,5 +1,5 @@
-// Package watch answers the clients that wait for the outcome of a request: from the
-// block that decides it, from a recent block, or from the archive.
+// Package watch answers the clients that wait for the decision on a request, or for an issuer's registration
+// of an order: from the block that has the event, from a recent block, or from the archive.
 package watch
 
 import (
@@ -14,6 +14,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -23,32 +24,50 @@ type Engine interface {
 	CommittedHeight() uint64
 	CommittedTime() receipt.Timestamp
 	ExecutedTime() receipt.Timestamp
+	HasUncommittedBlock() bool
 }
 
 // Ledger holds the decisions on unexpired requests, including those of an uncommitted block.
 type Ledger interface {
 	PrefetchDecision(id *receipt.OrderID)
 	FindDecision(id receipt.OrderID) (height uint64, state ledger.DecisionState)
+	PrefetchRegistration(id *receipt.OrderID)
+	FindRegistration(id receipt.OrderID) (height uint64, isOpen bool)
+	IsOrderAbandoned(id receipt.OrderID, destination label.LedgerID, issuers label.Set) bool
+	RetiredLedgers() label.Set
+}
+
+// Channels tells the Set which blocks of other ledgers the state reflects.
+type Channels interface {
+	GetLinkedHeight(peer label.LedgerID) uint64
 }
 
 // Set holds the watches of one replica. It is not safe for concurrent use.
 type Set struct {
-	loop   *eventloop.Loop
-	engine Engine
-	ledger Ledger
-	store  archive.Store
+	loop     *eventloop.Loop
+	engine   Engine
+	ledger   Ledger
+	channels Channels
+	store    archive.Store
 	// isCopyingHistory reports whether the blocks that store lacks are still being fetched.
 	isCopyingHistory func() bool
 
-	byID map[receipt.OrderID]*watch
+	decisions, registrations watchesByID
 	// queue orders the sweep deterministically. It keeps ended watches until then.
 	queue   []*watch
 	lookups outcomeLookups
+	// dueChecks holds the watches for the next runChecks.
+	dueChecks []*watch
 }
 
+type watchesByID map[receipt.OrderID]*watch
+
 // NewSet returns an empty Set.
-func NewSet(loop *eventloop.Loop, engine Engine, decisions Ledger, store archive.Store, isCopyingHistory func() bool) *Set {
-	return &Set{loop: loop, engine: engine, ledger: decisions, store: store, isCopyingHistory: isCopyingHistory, byID: map[receipt.OrderID]*watch{}}
+func NewSet(loop *eventloop.Loop, engine Engine, state Ledger, channels Channels, store archive.Store, isCopyingHistory func() bool) *Set {
+	return &Set{
+		loop: loop, engine: engine, ledger: state, channels: channels, store: store, isCopyingHistory: isCopyingHistory,
+		decisions: watchesByID{}, registrations: watchesByID{},
+	}
 }
 
 // Len returns the number of watches that Sweep has yet to remove.
@@ -59,16 +78,26 @@ func (s *Set) HasDeadlineAfter(limit receipt.Timestamp) bool {
 	return slices.ContainsFunc(s.queue, func(w *watch) bool { return w.id.Deadline() > limit })
 }
 
-// watch holds the clients that wait for the decision on one request.
+// waiter is one client's entry. The other fields are for a registration.
+type waiter struct {
+	session.Reply
+	destination label.LedgerID
+	// route is nil for the usual order, of which this ledger is the only issuer.
+	route *orderRoute
+}
+
+// watch holds the clients that wait for the decision on one request, or for its registration.
 type watch struct {
 	id receipt.OrderID
 	// waiters is empty once the watch has ended. It starts in storage.
-	waiters []session.Reply
-	storage [1]session.Reply
+	waiters                    []waiter
+	storage                    [1]waiter
+	isRegistration, isCheckDue bool
 	// isComplete is set if the request was undecided and unexpired when the
-	// watch started, so that no decision can have escaped the watch.
+	// watch started, so that no event can have escaped the watch.
+	// For a registration, a search of an archive that covers the order also sets it.
 	isComplete bool
-	// isSearching is set while the archive is searched for the decision.
+	// isSearching is set while the archive is searched for the event.
 	isSearching bool
 	// isExported is set once this ledger has exported the order to itself, so that it will certify an outcome.
 	isExported bool
@@ -80,13 +109,13 @@ func (w *watch) hasEnded() bool { return len(w.waiters) == 0 }
 const maxSessionWaiters = 4
 
 // addWaiter ignores a repeated tag. At maxSessionWaiters, it makes the session's oldest waiter ask again.
-func (w *watch) addWaiter(to session.Reply) {
+func (w *watch) addWaiter(to waiter) {
 	waiterCount, oldestIndex := 0, 0
-	for index, waiter := range slices.Backward(w.waiters) {
-		if waiter.Session != to.Session {
+	for index, existing := range slices.Backward(w.waiters) {
+		if existing.Session != to.Session {
 			continue
 		}
-		if waiter.Tag == to.Tag {
+		if existing.Tag == to.Tag {
 			to.Session.ChargeMemory(-session.EntryOverheadBytes)
 			return
 		}
@@ -100,11 +129,15 @@ func (w *watch) addWaiter(to session.Reply) {
 	w.waiters = append(w.waiters, to)
 }
 
-// HandleWatches answers each of a client's entries with the decision on its request.
+// HandleWatches answers each of a client's entries with the event that it waits for.
 func (s *Set) HandleWatches(from *session.Session, entries []*api.Watch) {
 	const idBytes = len(receipt.OrderID{})
 	for _, entry := range entries {
-		if len(entry.OrderId) == idBytes {
+		switch {
+		case len(entry.OrderId) != idBytes:
+		case entry.IsRegistration:
+			s.ledger.PrefetchRegistration((*receipt.OrderID)(entry.OrderId))
+		default:
 			s.ledger.PrefetchDecision((*receipt.OrderID)(entry.OrderId))
 		}
 	}
@@ -114,8 +147,14 @@ func (s *Set) HandleWatches(from *session.Session, entries []*api.Watch) {
 			to.SendError(api.ErrorCode_INVALID, fmt.Errorf("order_id has %d bytes, expected %d", len(entry.OrderId), idBytes))
 			continue
 		}
-		isReserved := to.ReserveMemory(session.EntryOverheadBytes)
-		if isReserved {
+		parsed, err := parseRegistrationWaiter(to, entry)
+		switch {
+		case err != nil:
+			to.SendError(api.ErrorCode_INVALID, err)
+		case !to.ReserveMemory(session.EntryOverheadBytes):
+		case entry.IsRegistration:
+			s.addRegistrationWatch(parsed, receipt.OrderID(entry.OrderId))
+		default:
 			s.AddWatch(to, receipt.OrderID(entry.OrderId))
 		}
 	}
@@ -124,14 +163,11 @@ func (s *Set) HandleWatches(from *session.Session, entries []*api.Watch) {
 // AddWatch answers to with the decision on id, now or later. The caller has
 // charged session.EntryOverheadBytes.
 func (s *Set) AddWatch(to session.Reply, id receipt.OrderID) {
-	if existing := s.byID[id]; existing != nil {
-		existing.addWaiter(to)
+	if existing := s.decisions[id]; existing != nil {
+		existing.addWaiter(waiter{Reply: to})
 		return
 	}
-	w := &watch{id: id}
-	w.waiters = append(w.storage[:0], to)
-	s.byID[id], s.queue = w, append(s.queue, w)
-
+	w := s.startWatch(s.decisions, waiter{Reply: to}, id)
 	height, state := s.ledger.FindDecision(id)
 	switch {
 	case state == ledger.DecisionNone:
@@ -143,14 +179,26 @@ func (s *Set) AddWatch(to session.Reply, id receipt.OrderID) {
 	}
 }
 
-// CancelWatch removes the waiter to of request id without a response. A watch that needs the
+func (s *Set) startWatch(byID watchesByID, to waiter, id receipt.OrderID) *watch {
+	w := &watch{id: id}
+	w.waiters = append(w.storage[:0], to)
+	byID[id], s.queue = w, append(s.queue, w)
+	return w
+}
+
+// CancelWatch removes the waiter to of request id without a response. The watch of a decision that needs the
 // archive stays, so that its lookup remains charged, and a repeated watch gets the result.
 func (s *Set) CancelWatch(to session.Reply, id receipt.OrderID) {
-	w := s.byID[id]
-	if w == nil || !w.isComplete {
-		return
+	if w := s.decisions[id]; w != nil && w.isComplete {
+		s.removeWaiter(w, to)
 	}
-	switch index := slices.Index(w.waiters, to); {
+	if w := s.registrations[id]; w != nil {
+		s.removeWaiter(w, to)
+	}
+}
+
+func (s *Set) removeWaiter(w *watch, to session.Reply) {
+	switch index := slices.IndexFunc(w.waiters, func(existing waiter) bool { return existing.Reply == to }); {
 	case index < 0:
 	case len(w.waiters) == 1:
 		s.endWatch(w, func(session.Reply) {})
@@ -164,6 +212,7 @@ func (s *Set) CancelWatch(to session.Reply, id receipt.OrderID) {
 func (s *Set) HandleCommit(events *blockdata.Events) {
 	s.lookups.cacheBlock(events)
 	s.resolveWatches(events)
+	s.runChecks()
 }
 
 // endWatch calls respond for each waiter of w and removes w.
@@ -173,15 +222,19 @@ func (s *Set) endWatch(w *watch, respond func(to session.Reply)) {
 	}
 	for _, to := range w.waiters {
 		to.Session.ChargeMemory(-session.EntryOverheadBytes)
-		respond(to)
+		respond(to.Reply)
 	}
 	w.waiters = nil
-	delete(s.byID, w.id)
+	if w.isRegistration {
+		delete(s.registrations, w.id)
+	} else {
+		delete(s.decisions, w.id)
+	}
 }
 
 // resolveWatches answers the watches that a committed block decides.
 func (s *Set) resolveWatches(events *blockdata.Events) {
-	if len(s.byID) == 0 {
+	if len(s.decisions)+len(s.registrations) == 0 {
 		return
 	}
 	// A ledger that is both source and destination can reject and refuse an
@@ -193,18 +246,19 @@ func (s *Set) resolveWatches(events *blockdata.Events) {
 			rejections = append(rejections, index)
 		case kind == message.EventExported:
 			s.respondWithAcceptance(event)
+		case kind == message.EventRegistered:
+			s.respondWithEvent(s.registrations, events, index)
 		case kind.IsOutcome():
-			s.respondWithOutcome(events, index)
+			s.respondWithEvent(s.decisions, events, index)
 		}
 	}
 	for _, index := range rejections {
-		s.respondWithOutcome(events, index)
+		s.respondWithEvent(s.decisions, events, index)
 	}
 }
 
-func (s *Set) respondWithOutcome(events *blockdata.Events, index int) {
-	_, id, _ := wire.PeekOutcome(events.List[index])
-	if w := s.byID[id]; w != nil {
+func (s *Set) respondWithEvent(byID watchesByID, events *blockdata.Events, index int) {
+	if w := byID[wire.PeekOrderID(events.List[index])]; w != nil {
 		s.endWatch(w, func(to session.Reply) {
 			events.AppendOutcome(to.Session.GetResponse(len(events.List[index])+session.EntryOverheadBytes), to.Tag, index)
 		})
@@ -213,7 +267,7 @@ func (s *Set) respondWithOutcome(events *blockdata.Events, index int) {
 
 func (s *Set) respondWithAcceptance(event []byte) {
 	id, destination := wire.PeekExported(event)
-	switch w := s.byID[id]; {
+	switch w := s.decisions[id]; {
 	case w == nil:
 	case destination == s.loop.ID().Ledger:
 		w.isExported = true
@@ -226,10 +280,12 @@ func (s *Set) respondWithAcceptance(event []byte) {
 }
 
 func (s *Set) respondWithNotFound(w *watch, result archive.SearchResult) {
-	s.endWatch(w, func(to session.Reply) {
-		batch := to.Session.GetResponse(binary.MaxVarintLen64)
-		batch.NotFound = append(batch.NotFound, &api.NotFound{Tag: to.Tag, Covered: result.IsCovered, FirstHeight: result.FirstHeight})
-	})
+	s.endWatch(w, func(to session.Reply) { sendNotFound(to, result) })
+}
+
+func sendNotFound(to session.Reply, result archive.SearchResult) {
+	batch := to.Session.GetResponse(binary.MaxVarintLen64)
+	batch.NotFound = append(batch.NotFound, &api.NotFound{Tag: to.Tag, Covered: result.IsCovered, FirstHeight: result.FirstHeight})
 }
 
 func (s *Set) failWatch(w *watch, cause error) {
@@ -259,11 +315,15 @@ func (s *Set) maybeExpireWatch(w *watch) {
 // Sweep removes the watches that have ended, expired or lost their clients. It reports
 // whether a deadline has passed that only a new block can confirm.
 func (s *Set) Sweep() (needsBlock bool) {
-	blockTime, now := s.engine.CommittedTime(), s.loop.WallTime()
+	blockTime, now, retired := s.engine.CommittedTime(), s.loop.WallTime(), s.ledger.RetiredLedgers()
 	s.queue = slices.DeleteFunc(s.queue, func(w *watch) bool {
-		if !slices.ContainsFunc(w.waiters, func(to session.Reply) bool { return to.Session.IsOpen() }) {
+		if !slices.ContainsFunc(w.waiters, func(to waiter) bool { return to.Session.IsOpen() }) {
 			s.endWatch(w, func(session.Reply) {})
 			return true
+		}
+		if w.isRegistration {
+			s.maybeScheduleCheck(w, retired)
+			return false
 		}
 		s.maybeExpireWatch(w)
 		needsBlock = needsBlock || (blockTime <= w.id.Deadline() && w.id.Deadline() < now)

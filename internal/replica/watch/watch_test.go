@@ -9,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/internal/testkit/looptest"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -19,6 +20,23 @@ type fakeState struct {
 	decisionHeight uint64
 	readErr        error
 	isCopying      bool
+
+	registrationHeight, linkedHeight         uint64
+	isOpen, isAbandoned, hasUncommittedBlock bool
+	retired                                  label.Set
+}
+
+func (s *fakeState) HasUncommittedBlock() bool             { return s.hasUncommittedBlock }
+func (*fakeState) PrefetchRegistration(*receipt.OrderID)   {}
+func (s *fakeState) RetiredLedgers() label.Set             { return s.retired }
+func (s *fakeState) GetLinkedHeight(label.LedgerID) uint64 { return s.linkedHeight }
+
+func (s *fakeState) FindRegistration(receipt.OrderID) (uint64, bool) {
+	return s.registrationHeight, s.isOpen
+}
+
+func (s *fakeState) IsOrderAbandoned(_ receipt.OrderID, destination label.LedgerID, _ label.Set) bool {
+	return s.isAbandoned && s.retired.Contains(destination)
 }
 
 func (*fakeState) CommittedHeight() uint64                    { return 5 }
@@ -37,7 +55,7 @@ func (s *fakeState) FindDecision(receipt.OrderID) (uint64, ledger.DecisionState)
 // startWatch watches the zero ID, whose deadline is 0.
 func startWatch(state *fakeState) (*Set, *looptest.Host, *looptest.Client) {
 	host, client := looptest.NewHost(), looptest.NewClient(session.Client{}, 1<<20)
-	set := NewSet(host.Loop, state, state, state, func() bool { return state.isCopying })
+	set := NewSet(host.Loop, state, state, state, state, func() bool { return state.isCopying })
 	set.HandleWatches(client.Reply.Session, []*api.Watch{{OrderId: make([]byte, len(receipt.OrderID{}))}})
 	return set, host, client
 }

@@ -56,7 +56,7 @@ func newRunCommand(env *environment) *cobra.Command {
 	flags.StringVar(&run.schedulePath, "schedule", "", "fault schedule file, in the format that 'schedule' prints")
 	flags.IntVar(&run.workload.ReceiptCount, "receipts", run.workload.ReceiptCount, "receipts of the generated workload")
 	flags.IntVar(&run.workload.Rate, "rate", run.workload.Rate, "transfers per second of the generated workload")
-	flags.BoolVar(&run.load.Confirmed, "confirmed", false, "transfer in confirmed mode")
+	flags.BoolVar(&run.load.Fast, "fast", false, "sign fast orders where possible")
 	flags.DurationVar(&run.load.Deadline, "deadline", 5*time.Second, "lifetime of each order; longer faults cause refusals and restorations")
 	flags.DurationVar(&run.load.StallTimeout, "timeout", loadgen.DefaultStallTimeout, "fail if no operation finishes for this long")
 	flags.BoolVar(&run.network.Policies.RequireConfirmed, "require-confirmed", true,

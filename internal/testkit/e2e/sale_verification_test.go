@@ -2,12 +2,10 @@ package e2e
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"testing"
 	"time"
 
-	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/devnet"
@@ -17,25 +15,6 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
-
-// waitForSettlementResult waits until isExpected accepts the answer to api.QuerySettlement at ledger 0.
-func (o owner) waitForSettlementResult(order *client.Request, isExpected func(api.SettlementResult) bool) {
-	o.t.Helper()
-	transit := receipt.TransitDigest(order.Order.Items[0].Inputs[0].Digest, order.ID, receipt.Position{})
-	query := api.SettlementQuery{OrderID: order.ID, Transits: transit[:]}
-	waitUntil(o.t, func() error {
-		body, err := json.Marshal(query)
-		requireNoError(o.t, err)
-		answer, err := o.sdk.QueryMatching(newContext(o.t), 0, api.QuerySettlement, body)
-		requireNoError(o.t, err)
-		var result api.SettlementResult
-		requireNoError(o.t, json.Unmarshal(answer, &result))
-		if !isExpected(result) {
-			return fmt.Errorf("unexpected result %+v", result)
-		}
-		return nil
-	})
-}
 
 func TestSaleStaysSavedAfterItsOutputsAreSpent(t *testing.T) {
 	t.Parallel()
@@ -66,26 +45,10 @@ func TestSaleStaysSavedAfterItsOutputsAreSpent(t *testing.T) {
 		outcome, err := buyer.sdk.GetOutcome(newContext(t), sale.ID)
 		requireNoError(t, err)
 		requireDeepEqual(t, fmt.Sprintf("status of the sale from %d", test.sources), outcome.Status, client.Saved)
-		if source := test.sources[0]; source != 1 {
-			buyer.requireExportProof(sale, source)
-		}
 	}
 }
 
-func (o owner) requireExportProof(order *client.Request, source label.LedgerID) {
-	o.t.Helper()
-	body, err := json.Marshal(api.ExportProofQuery{OrderID: order.ID, Source: source})
-	requireNoError(o.t, err)
-	var proven proof.StatementProof
-	requireNoError(o.t, o.sdk.Query(newContext(o.t), order.Order.Header.Destination, api.QueryExportProof, body, func(answer []byte) (err error) {
-		proven, err = proof.ParseStatementProof(answer)
-		return err
-	}))
-	requireNoError(o.t, proven.Verify(o.sdk.Keyring()))
-	requireDeepEqual(o.t, "author of the Export", proven.Author(), source)
-}
-
-func TestIssuerDistinguishesOpenAndReturnedOrdersFromSettledOnes(t *testing.T) {
+func TestOpenOrderIsPendingAndReturnedOrderIsRefused(t *testing.T) {
 	t.Parallel()
 	operators := newProfile(t)
 	cluster, err := chaos.StartCluster(t.Context(), operators.directory, devnet.Options{LedgerCount: 2, Policies: proof.DefaultPolicies()})
@@ -99,11 +62,12 @@ func TestIssuerDistinguishesOpenAndReturnedOrdersFromSettledOnes(t *testing.T) {
 	requireNoError(t, err)
 	order.Sign(seller.signer)
 	seller.sdk.SubmitAsync(t.Context(), order, func(client.Outcome, error) {})
-	seller.waitForSettlementResult(order, func(result api.SettlementResult) bool { return result.IsOpen && !result.IsReturned })
+	seller.waitForStatus(0, input.ID, message.StatusOutgoing)
+	requireDeepEqual(t, "status of the open order", seller.getSaleStatus(order, time.Second), client.Pending)
 	time.Sleep(time.Until(order.ID.Deadline().Time()))
 	requireNoError(t, endFault())
 	seller.waitForStatus(0, input.ID, message.StatusActive)
-	seller.waitForSettlementResult(order, func(result api.SettlementResult) bool { return result.IsReturned && !result.IsOpen })
+	requireDeepEqual(t, "status of the returned order", seller.getSaleStatus(order, waitTimeout), client.Refused)
 }
 
 // getSaleStatus asks a new client, so that no earlier answer of an issuer counts.
@@ -112,6 +76,17 @@ func (o owner) getSaleStatus(sale *client.Request, timeout time.Duration) client
 	defer cancel()
 	outcome, _ := o.openClient().GetOutcome(ctx, sale.ID) // An error leaves the status Pending.
 	return outcome.Status
+}
+
+func (o owner) sellFast(input receipt.State, destination label.LedgerID, buyer client.Signer) (*client.Request, client.Outcome) {
+	o.t.Helper()
+	sale, err := o.sdk.BuildTransfer([]receipt.State{input}, destination, buyer.PublicKey(), client.Options{Lifetime: waitTimeout, Fast: true})
+	requireNoError(o.t, err)
+	sale.Sign(o.signer)
+	outcome, err := o.sdk.Submit(newContext(o.t), sale)
+	requireNoError(o.t, err)
+	requireDeepEqual(o.t, "status of the fast sale", outcome.Status, client.Saved)
+	return sale, outcome
 }
 
 func TestParkedResaleIsSavedOnlyOnceItsIssuerHasConfirmedIt(t *testing.T) {
@@ -128,28 +103,22 @@ func TestParkedResaleIsSavedOnlyOnceItsIssuerHasConfirmedIt(t *testing.T) {
 	// The issuer would fetch the Export of ledger 1 from ledger 2 if it could reach that.
 	endPartition, err := cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Partition, Target: "1,2", Peers: "0"})
 	requireNoError(t, err)
-	input = seller.transferReceipt(input, 2).State
-	sale, err := seller.sdk.BuildTransfer([]receipt.State{input}, 3, buyer.signer.PublicKey(), client.Options{Lifetime: waitTimeout})
-	requireNoError(t, err)
-	sale.Sign(seller.signer)
-	seller.sdk.SubmitAsync(t.Context(), sale, func(client.Outcome, error) {})
-	seller.waitForSettlementResult(sale, func(result api.SettlementResult) bool { return result.IsParked })
+	_, outcome := seller.sellFast(input, 2, seller.signer)
+	sale, outcome := seller.sellFast(outcome.Receipts[0].State, 3, buyer.signer)
+	requireDeepEqual(t, "ledgers that the fast outcome depends on", outcome.DependsOn, outcome.Receipts[0].Label.Ledgers())
 	requireDeepEqual(t, "status while the Settle is parked", buyer.getSaleStatus(sale, time.Second), client.Pending)
 
 	killIssuer := chaos.Fault{Kind: chaos.Kill, Target: "0"}
 	restartIssuer, err := cluster.InjectFault(t.Context(), killIssuer)
 	requireNoError(t, err)
 	requireDeepEqual(t, "status while the issuer is down", buyer.getSaleStatus(sale, pendingTimeout), client.Pending)
-	buyer.transferReceipt(buyer.readReceipt(3, input.ID).State, 3)
+	buyer.sellFast(outcome.Receipts[0].State, 3, buyer.signer)
 	requireDeepEqual(t, "status once the output is spent", buyer.getSaleStatus(sale, pendingTimeout), client.Pending)
 
 	requireNoError(t, restartIssuer())
 	requireNoError(t, endPartition())
 	buyer.waitForConfirmation(3, input.ID)
 	requireDeepEqual(t, "status after the confirmation", buyer.getSaleStatus(sale, waitTimeout), client.Saved)
-	_, err = cluster.InjectFault(t.Context(), killIssuer)
-	requireNoError(t, err)
-	requireDeepEqual(t, "status during the second outage", buyer.getSaleStatus(sale, waitTimeout), client.Saved)
 }
 
 func (o owner) waitForConfirmation(ledger label.LedgerID, id receipt.ID) {
@@ -173,25 +142,15 @@ func TestFastSaleOfAConfirmedUnendorsedReceiptNeedsNoIssuer(t *testing.T) {
 	seller.waitForConfirmation(2, input.ID)
 	_, err = cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Partition, Target: "1", Peers: "0"})
 	requireNoError(t, err)
-	buyer := client.NewSigner(identity.GenerateKey())
-	sale, err := seller.sdk.BuildTransfer([]receipt.State{input}, 1, buyer.PublicKey(), client.Options{Lifetime: waitTimeout})
-	requireNoError(t, err)
-	sale.Sign(seller.signer)
-	seller.sdk.SubmitAsync(t.Context(), sale, func(client.Outcome, error) {})
-	seller.waitForStatus(2, input.ID, message.StatusMoved)
-	requireDeepEqual(t, "status of the sale", seller.getSaleStatus(sale, waitTimeout), client.Saved)
+	sale, _ := seller.sellFast(input, 1, client.NewSigner(identity.GenerateKey()))
 	operators.runCommand("policy", "set", "--ledger", "1", "--require-confirmed=true")
-	requireDeepEqual(t, "status after a change of the policy", seller.getSaleStatus(sale, waitTimeout), client.Saved)
-
-	resale, err := seller.sdk.BuildTransfer([]receipt.State{seller.readReceipt(1, input.ID).State}, 2, seller.signer.PublicKey(), client.Options{Lifetime: waitTimeout})
+	outcome, err := seller.openClient().GetFastOutcome(newContext(t), sale.ID)
 	requireNoError(t, err)
-	resale.Sign(buyer)
-	seller.sdk.SubmitAsync(t.Context(), resale, func(client.Outcome, error) {})
-	seller.waitForStatus(1, input.ID, message.StatusMoved)
-	requireDeepEqual(t, "status of the resale of the unconfirmed output", seller.getSaleStatus(resale, 3*time.Second), client.Pending)
+	requireDeepEqual(t, "fast status after a change of the policy", outcome.Status, client.Saved)
+	requireDeepEqual(t, "status for a caller that needs the issuer", seller.getSaleStatus(sale, 3*time.Second), client.Pending)
 }
 
-func TestSaleStaysSavedIfItsIssuerIsKilledAtOnce(t *testing.T) {
+func TestSaleWithAProofStaysSavedIfItsIssuerIsKilledAtOnce(t *testing.T) {
 	t.Parallel()
 	user, network := startDevnet(t, "--ledgers", "3")
 	seller := user.newOwner()
@@ -202,6 +161,8 @@ func TestSaleStaysSavedIfItsIssuerIsKilledAtOnce(t *testing.T) {
 	outcome, err := seller.sdk.Submit(newContext(t), sale)
 	requireNoError(t, err)
 	requireDeepEqual(t, "status of the sale", outcome.Status, client.Saved)
+	_, err = seller.sdk.SaveTradeProof(newContext(t), sale, &outcome)
+	requireNoError(t, err)
 	for index := range uint8(proof.ReplicaCount) {
 		requireNoError(t, network.KillReplica(proof.ReplicaID{Index: index}))
 	}

@@ -23,11 +23,12 @@ type Call struct {
 	// OnDone, unless nil, is called when Event is set.
 	OnDone func()
 
-	client  *Client
-	start   receipt.Timestamp
-	encoded []byte
-	decider label.LedgerID
-	sources label.Set
+	client   *Client
+	start    receipt.Timestamp
+	encoded  []byte
+	decision *message.Event
+	decider  label.LedgerID
+	sources  label.Set
 }
 
 // IsDone reports whether the call has its final outcome.
@@ -81,7 +82,7 @@ func (c *Client) Submit(request message.Request, inputs []receipt.State) *Call {
 func (c *Call) startOperation() {
 	client := c.client
 	operation := &tracking.Operation{
-		ID: c.ID, Encoded: c.encoded, Caller: c, Context: context.Background(),
+		ID: c.ID, Destination: c.decider, Encoded: c.encoded, Caller: c, Context: context.Background(),
 		ExpiresAt: client.getMonotonicTime() + c.ID.Deadline().Sub(client.simulation.Now()),
 	}
 	for ledger := range c.sources.Union(label.NewSet(c.decider)).All() {
@@ -89,11 +90,13 @@ func (c *Call) startOperation() {
 	}
 }
 
-// handleResult takes an end of the SDK's operation that has no certified event.
+// handleResult takes the end of the SDK's operation.
 func (c *Call) handleResult(result tracking.Result) {
 	s := c.client.simulation
 	event := &message.Event{Kind: message.EventRefused, ID: c.ID, Reason: message.ReasonExpired}
 	switch {
+	case result == tracking.Saved || result == tracking.Refused:
+		c.finish(c.decision)
 	case result == tracking.Expired || result == tracking.Shed:
 		s.Coverage["client.ExpiriesFromArchive"]++
 		c.finish(event)

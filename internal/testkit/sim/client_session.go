@@ -8,7 +8,6 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -79,7 +78,7 @@ func (s *clientSession) trackCall(call *Call, operation *tracking.Operation) {
 	}
 	var tag uint64
 	tag = s.addHandler(func(answer response) { s.getSession(s.ledger).handleResponse(call, tag, answer) })
-	s.machine.AddOperation(tag, operation, call.sources, call.decider)
+	s.machine.AddOperation(tag, operation, call.sources)
 	s.fullQueues = 0
 	s.scheduleScan()
 }
@@ -87,10 +86,10 @@ func (s *clientSession) trackCall(call *Call, operation *tracking.Operation) {
 func (s *clientSession) handleResponse(call *Call, tag uint64, answer response) {
 	switch replica, event := answer.from.ID.Index, answer.event; {
 	case event != nil && event.Kind.IsOutcome():
-		ended := s.machine.HandleOutcome(replica, tag, event.ID, event.Kind == message.EventRefused || event.Kind == message.EventRejected)
-		if ended != nil {
-			call.finish(event)
-		}
+		s.machine.HandleEvent(replica, tag, event.ID, event.Kind, func(*tracking.Operation) error {
+			call.decision = event
+			return nil
+		})
 	case answer.isAccepted:
 		s.machine.HandleAccepted(replica, tag)
 	case answer.notFound != nil:
