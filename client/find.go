@@ -44,6 +44,8 @@ type Receipt struct {
 	// ReclaimedAs holds the receipts by which issuers replaced this one after a retirement. If the
 	// record is live nevertheless, it is a copy that they will never confirm.
 	ReclaimedAs []receipt.ID
+	// Shares says which issuers' metal was replaced and which was not. A live receipt has only its replaced shares and those of retired issuers.
+	Shares []RetiredShare
 	// ReclaimsUnknownAt holds the ledgers that may have replaced this receipt and pruned that event. ReclaimedAs then lacks their receipts.
 	ReclaimsUnknownAt label.Set
 	// Retired holds the retired ledgers at which the search ended, without a live record or a replacement.

@@ -68,12 +68,15 @@ func (r *Receipt) mayBeReclaimed(retired label.Set) bool {
 	return r.Status == message.StatusUnknown || retired.Contains(r.MovedTo)
 }
 
-// addReclaims sets ReclaimedAs of the results of a search. It asks every ledger among
+// addReclaims sets ReclaimedAs and Shares of the results of a search. It asks every ledger among
 // answered, because neither a tombstone nor an unknown ID names the issuers.
 func (c *Client) addReclaims(ctx context.Context, results []Receipt, answered label.Set) error {
 	candidates := map[receipt.ID][]*Receipt{}
 	for index := range results {
 		found := &results[index]
+		if found.Status.IsLive() {
+			found.addMissingShares(found.State.Backing, c.keyring.RetiredLedgers(), label.Set{})
+		}
 		if found.mayBeReclaimed(c.keyring.RetiredLedgers()) {
 			candidates[found.State.ID] = append(candidates[found.State.ID], found)
 		}
@@ -82,7 +85,8 @@ func (c *Client) addReclaims(ctx context.Context, results []Receipt, answered la
 		return nil
 	}
 	ids := slices.Collect(maps.Keys(candidates))
-	responses := callLedgers(answered.Intersect(c.listTrustedLedgers()), func(issuer label.LedgerID) (ledgerHistory, error) {
+	issuers := answered.Intersect(c.listTrustedLedgers())
+	responses := callLedgers(issuers, func(issuer label.LedgerID) (ledgerHistory, error) {
 		return c.readReclaims(ctx, issuer, ids)
 	})
 	var events []Event
@@ -104,14 +108,20 @@ func (c *Client) addReclaims(ctx context.Context, results []Receipt, answered la
 		}
 	}
 	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.Ledger, b.Ledger) })
+	strandedBackings := map[receipt.ID]receipt.Backing{}
 	for _, event := range events {
-		details := &event.Details
-		for _, found := range candidates[details.Inputs[0].ID] {
-			found.ReclaimedAs = append(found.ReclaimedAs, details.Receipts[0].State.ID)
-			found.ReclaimsUnknownAt.Remove(event.Ledger)
-			if !found.Status.IsLive() {
-				found.Ledger, found.Status, found.State.Version = event.Ledger, message.StatusReclaimed, details.Inputs[0].Version
-			}
+		state := &event.Details.Receipts[0].State
+		if event.Details.Kind == message.EventStranded {
+			strandedBackings[state.ID] = state.Backing
+			continue
+		}
+		for _, found := range candidates[event.Details.Inputs[0].ID] {
+			found.addReplacement(event.Ledger, event.Details.Inputs[0].Version, state)
+		}
+	}
+	for id, backing := range strandedBackings {
+		for _, found := range candidates[id] {
+			found.addMissingShares(backing, c.keyring.RetiredLedgers(), issuers.Subtract(pruned))
 		}
 	}
 	for index := range results {
@@ -120,7 +130,16 @@ func (c *Client) addReclaims(ctx context.Context, results []Receipt, answered la
 	return nil
 }
 
-// readReclaims returns the events in which issuer has replaced one of ids. A reclaim is among the
+func (r *Receipt) addReplacement(issuer label.LedgerID, strandedVersion uint64, replacement *receipt.State) {
+	r.ReclaimedAs = append(r.ReclaimedAs, replacement.ID)
+	r.Shares = append(r.Shares, RetiredShare{issuer, replacement.Backing.Total(), ShareReplaced, replacement.ID})
+	r.ReclaimsUnknownAt.Remove(issuer)
+	if !r.Status.IsLive() {
+		r.Ledger, r.Status, r.State.Version = issuer, message.StatusReclaimed, strandedVersion
+	}
+}
+
+// readReclaims returns the events in which issuer has found one of ids stranded or has replaced it. A reclaim is among the
 // newest events of its ID, so only the truncated history of several IDs can lack one.
 func (c *Client) readReclaims(ctx context.Context, issuer label.LedgerID, ids []receipt.ID) (ledgerHistory, error) {
 	history, err := c.readHistory(ctx, issuer, ids)
@@ -139,6 +158,10 @@ func (c *Client) readReclaims(ctx context.Context, issuer label.LedgerID, ids []
 	}
 	history.events = slices.DeleteFunc(history.events, func(event Event) bool {
 		details := &event.Details
+		if details.Kind == message.EventStranded && len(details.Receipts) == 1 {
+			stranded := &details.Receipts[0].State
+			return !isSelected[stranded.ID] || !stranded.Backing.Contains(issuer)
+		}
 		return details.Kind != message.EventReclaimed || len(details.Inputs) != 1 || len(details.Receipts) != 1 || !isSelected[details.Inputs[0].ID]
 	})
 	return history, err

@@ -34,6 +34,7 @@ func newHistoryCommand(env *environment) *cobra.Command {
 		err = env.printResult(result, func(output io.Writer) {
 			s.writeSearchNotices(output, &found)
 			s.newDescriber().writeHistory(output, &result)
+			s.writeShares(output, result.Shares)
 		})
 		return cmp.Or(err, s.checkCompleteness(history.Unavailable))
 	})

@@ -40,6 +40,10 @@ func newHoldingsCommand(env *environment) *cobra.Command {
 		if ledger == "" && ledgers.Len() < s.client.Keyring().RemainingLedgers().Len() {
 			env.printProgress("Only %s is listed: other ledgers need the owner's key or an auditor certificate.", display.DescribeLedgers(s.client.Manifest(), ledgers))
 		}
+		if retired := s.client.Keyring().RetiredLedgers(); !retired.IsEmpty() {
+			fields["retired_ledgers"] = retired
+			fmt.Fprintln(env.stderr, display.DescribeRetiredHoldings(s.client.Manifest(), retired))
+		}
 		if errors.Is(err, client.ErrTaintUnverified) {
 			fields["taint_unverified"] = true
 			fmt.Fprintf(env.stderr, "Warning: %v\n", err)

@@ -33,9 +33,7 @@ func newShowCommand(env *environment) *cobra.Command {
 		return env.printResult(result, func(output io.Writer) {
 			s.writeSearchNotices(output, &found[0])
 			s.newDescriber().writeReceipt(output, view, result.Warrant)
-			for _, id := range result.ReclaimedAs {
-				fmt.Fprintf(output, "After a ledger's retirement, an issuer replaced it by receipt %v.\n", id)
-			}
+			s.writeShares(output, result.Shares)
 		})
 	})
 }
@@ -54,5 +52,11 @@ func (s *session) writeSearchNotices(output io.Writer, found *client.Receipt) {
 	if !found.Retired.IsEmpty() {
 		fmt.Fprintf(output, "Retired, and not searched: %s. If the receipt was merged or split there, 'tessera history' names\n"+
 			"the results, and 'tessera holdings' lists its owner's replacements. Metal that a retired ledger issued is not replaced.\n\n", display.DescribeLedgers(manifest, found.Retired))
+	}
+}
+
+func (s *session) writeShares(output io.Writer, shares []client.RetiredShare) {
+	for _, share := range shares {
+		fmt.Fprintln(output, display.DescribeShare(s.client.Manifest(), share))
 	}
 }

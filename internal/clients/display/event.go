@@ -60,13 +60,15 @@ type History struct {
 	ControllerUnverified bool `json:"controller_unverified,omitempty"`
 	// RetiredSteps holds the merges and splits at RetiredLedgers.
 	RetiredSteps []api.RetiredStep `json:"retired_steps,omitempty"`
+	// Shares is that of the Receipt at which the history starts.
+	Shares []client.RetiredShare `json:"shares,omitempty"`
 }
 
 // NewHistory returns the JSON form of the history of found.
 func NewHistory(manifest *proof.Manifest, history *client.History, found *client.Receipt) History {
 	return History{
 		Events: NewEvents(manifest, history.Events), PrunedLedgers: history.Pruned, RetiredLedgers: history.Retired, RetiredSteps: history.RetiredSteps,
-		UnavailableLedgers: history.Unavailable, Truncated: history.IsTruncated, ControllerUnverified: !found.Unavailable.IsEmpty(),
+		UnavailableLedgers: history.Unavailable, Truncated: history.IsTruncated, ControllerUnverified: !found.Unavailable.IsEmpty(), Shares: found.Shares,
 	}
 }
 

@@ -36,6 +36,8 @@ type Receipt struct {
 	MovedTo *label.LedgerID `json:"moved_to,omitempty"`
 	// ReclaimedAs holds the receipts by which the issuers replaced this one after a retirement.
 	ReclaimedAs []receipt.ID `json:"reclaimed_as,omitempty"`
+	// Shares says which issuers' metal a retirement has replaced, and which it has not.
+	Shares []client.RetiredShare `json:"shares,omitempty"`
 	// ReclaimsUnknownAt holds the ledgers that may have pruned the record of such a replacement.
 	ReclaimsUnknownAt []int `json:"reclaims_unknown_at,omitempty"`
 	// RetiredLedgers holds those at which the search ended, without a live record or a replacement.
@@ -93,7 +95,7 @@ func NewFoundReceipt(found *client.Receipt) Receipt {
 	result := NewReceipt(&found.ReceiptView)
 	result.ControllerUnverified, result.UnavailableLedgers = !found.Unavailable.IsEmpty(), listLedgers(found.Unavailable)
 	result.ReclaimedAs, result.RetiredLedgers = found.ReclaimedAs, listLedgers(found.Retired)
-	result.ReclaimsUnknownAt = listLedgers(found.ReclaimsUnknownAt)
+	result.Shares, result.ReclaimsUnknownAt = found.Shares, listLedgers(found.ReclaimsUnknownAt)
 	return result
 }
 

@@ -67,7 +67,7 @@ func (g *gateway) readFeed(request *http.Request) (any, error) {
 	return result, err
 }
 
-// addRetiredLedgers names the ledgers whose events result lacks, if there are any.
+// addRetiredLedgers names the ledgers whose events or receipts result lacks, if there are any.
 func (g *gateway) addRetiredLedgers(result map[string]any) {
 	if retired := g.client.Keyring().RetiredLedgers(); !retired.IsEmpty() {
 		result["retired_ledgers"] = retired

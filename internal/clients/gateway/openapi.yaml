@@ -621,6 +621,7 @@ components:
         status: {enum: [ACTIVE, OUTGOING, MOVED, CONSUMED, REDEEMED, RECLAIMED, UNKNOWN]}
         retired_ledgers: {type: array, items: {type: integer}, description: The retired ledgers at which the search ended without a live record or a replacement.}
         reclaimed_as: {type: array, items: {type: string}, description: The receipts by which the issuers replaced this one after a retirement.}
+        shares: {$ref: "#/components/schemas/RetiredShares"}
         reclaims_unknown_at: {type: array, items: {type: integer}, description: The ledgers that may have pruned the record of such a replacement.}
         kind: {type: string}
         quantity: {$ref: "#/components/schemas/Milligrams"}
@@ -687,6 +688,7 @@ components:
         last_state: {$ref: "#/components/schemas/Receipt", description: The receipt's latest live state in the events of all pages.}
         successors: {type: array, description: The outputs of the merge or split that consumed the receipt., items: {$ref: "#/components/schemas/Receipt"}}
         retired_ledgers: {$ref: "#/components/schemas/Ledgers"}
+        shares: {$ref: "#/components/schemas/RetiredShares"}
         retired_steps:
           type: array
           description: The merges and splits at retired ledgers, as the issuers have recorded them.
@@ -718,6 +720,7 @@ components:
         receipt_count: {type: integer, description: The count of all pages.}
         totals_by_kind: {type: array, description: The totals of all pages., items: {$ref: "#/components/schemas/KindTotal"}}
         ledgers: {$ref: "#/components/schemas/Ledgers"}
+        retired_ledgers: {$ref: "#/components/schemas/Ledgers", description: The other issuers replace their metal that was there. Metal that these issued is not replaced.}
         taint_unverified: {type: boolean, description: "A ledger did not report its evidence, so each tainted_by may be incomplete."}
         unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
         receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
@@ -732,6 +735,17 @@ components:
         unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
         pruned_ledgers: {$ref: "#/components/schemas/Ledgers"}
         retired_ledgers: {$ref: "#/components/schemas/Ledgers", description: Their unread events are lost. A `retired` event ends the receipts there.}
+    RetiredShares:
+      type: array
+      description: Which issuers' metal in the receipt a retirement has replaced, and which it has not. A retired issuer's metal is never replaced.
+      items:
+        type: object
+        required: [issuer, quantity, status]
+        properties:
+          issuer: {$ref: "#/components/schemas/Ledger"}
+          quantity: {$ref: "#/components/schemas/Milligrams"}
+          status: {enum: [replaced, issuer_retired, not_replaced, unknown]}
+          replacement: {$ref: "#/components/schemas/ReceiptID"}
     WarrantMatches:
       type: object
       required: [events, failures]

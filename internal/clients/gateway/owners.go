@@ -40,9 +40,11 @@ func (g *gateway) listHoldings(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return map[string]any{
+	result := map[string]any{
 		"receipts": display.NewReceipts(holdings.views[selected.start:selected.end]), "next_cursor": selected.NextCursor,
 		"receipt_count": len(holdings.views), "totals_by_kind": holdings.totals,
 		"ledgers": ledgers, "unavailable_ledgers": holdings.unavailable, "taint_unverified": holdings.isTaintUnverified,
-	}, nil
+	}
+	g.addRetiredLedgers(result)
+	return result, nil
 }

@@ -8,6 +8,7 @@ import { createPagedTable, createTable, describeEmptyList } from "./tables.js";
 const EVENT_SEVERITIES = {
   endorsed: "good",
   restored: "warning",
+  stranded: "warning",
   reclaimed: "warning",
   disputed: "bad",
 };

@@ -4,6 +4,7 @@ import { createFailureNotice, listFailures } from "./errors.js";
 import { areOutagesKnown, listRemainingLedgers } from "./faults.js";
 import { formatOwner, formatQuantity, formatReceiptCount, keyNames } from "./names.js";
 import { createReceiptRow } from "./receipt_row.js";
+import { createRetiredHoldingsNotice } from "./retirement.js";
 import { createPagedTable, createTable, describeEmptyList } from "./tables.js";
 import { createTotals } from "./totals.js";
 
@@ -37,6 +38,7 @@ function renderHoldings(owner, firstPage) {
   return [
     createElement("h1", {}, `Holdings of ${formatOwner(owner)}`, createBadge(formatReceiptCount(firstPage.receipt_count))),
     createFailureNotice(failures),
+    createRetiredHoldingsNotice(firstPage.retired_ledgers),
     firstPage.taint_unverified ? createNotice("The taint is unverified: a ledger did not answer.", "warning") : "",
     suspectCount > 0
       ? createNotice(

@@ -7,6 +7,7 @@ import { isSuspect } from "./faults.js";
 import { createHistorySection, fetchHistory } from "./history.js";
 import { formatLedger, formatLedgers, formatOwner, formatQuantity } from "./names.js";
 import { createReceiptRow, createStatusBadges } from "./receipt_row.js";
+import { createSharesSection, UNREPLACED_METAL } from "./retirement.js";
 import { createWarrantMatches } from "./search.js";
 import { createTable } from "./tables.js";
 import { createTrustElements } from "./trust.js";
@@ -18,7 +19,7 @@ const STATUS_EXPLANATIONS = {
   OUTGOING: "This receipt is locked until its destination decides the open order.",
   MOVED: "This receipt has moved to another ledger.",
   CONSUMED: "This receipt was split or merged. Its metal is in its successors.",
-  RECLAIMED: "This receipt was stranded at a retired ledger. Its metal is in its successors.",
+  RECLAIMED: "This receipt was stranded at a retired ledger. Each remaining issuer replaces only its own metal.",
   REDEEMED: "This receipt was redeemed at its issuer, and can no longer be traded.",
 };
 
@@ -30,7 +31,7 @@ function hasEndedAtRetiredLedger({ status, retired_ledgers: retired = [] }) {
 /** @param {Receipt} receipt */
 function explainStatus({ status, retired_ledgers: retired = [] }) {
   if (retired.length === 0 || !["MOVED", "CONSUMED"].includes(status)) return STATUS_EXPLANATIONS[status];
-  return `This receipt's trail ends at a retired ledger: ${formatLedgers(retired)}. Its last owner's holdings list any replacement.`;
+  return `This receipt's trail ends at a retired ledger: ${formatLedgers(retired)}. Its last owner's holdings list any replacement. ${UNREPLACED_METAL}`;
 }
 
 /** @param {Copy} copy @param {Receipt} state its last live state, if that is known */
@@ -82,6 +83,7 @@ function renderSummary({ receipt, ledger, slotKey, hasOtherCopy }, state) {
     unavailable
       ? createNotice(`Unverified: ${describeOutage(unavailable)}`, "warning", "If this record is forged, the real receipt may be there.")
       : "",
+    createSharesSection(receipt),
   ];
 }
 
@@ -122,7 +124,7 @@ function renderEndedReceipt(copy, history) {
 /** @param {string} id @param {number[]} retired */
 function createUnknownNotice(id, retired = []) {
   if (retired.length === 0) return createNotice(`No ledger knows the receipt ${id}.`, "warning", "Check the ID for a typing error.");
-  const advice = `It may have been at a retired one: ${formatLedgers(retired)}. Its owner's holdings list any replacement.`;
+  const advice = `It may have been at a retired one: ${formatLedgers(retired)}. Its owner's holdings list any replacement. ${UNREPLACED_METAL}`;
   return createNotice(`No remaining ledger knows the receipt ${id}.`, "warning", advice);
 }
 

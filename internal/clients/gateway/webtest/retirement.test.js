@@ -20,6 +20,14 @@ test("a stranded receipt's page leads to its replacement", async () => {
   const [{ id }, exported] = network.runCommand("split", issued.id, "--quantity", "10t").receipts;
   network.runCommand("transfer", exported.id, "--to-ledger", "1");
   const ownMetal = network.runCommand("issue", "--ledger", "2", ...flags.slice(2)).receipts[0];
+  const partIds = [
+    ["0", "9t"],
+    ["2", "30t"],
+  ].map(([ledger, quantity]) => {
+    const partFlags = ["--ledger", ledger, "--owner", "alice", "--kind", "copper/A", "--quantity", quantity, "--warrant", "W-2"];
+    return network.runCommand("issue", ...partFlags).receipts[0].id;
+  });
+  const merged = network.runCommand("merge", ...partIds, "--to-ledger", "2").receipts[0];
   network.killLedger(2);
   network.runCommand("ledger", "retire", "2", "--reason", "destroyed", "--yes");
   const [replacementId] = network.runCommand("show", id).reclaimed_as;
@@ -35,6 +43,14 @@ test("a stranded receipt's page leads to its replacement", async () => {
   await tab.getSection("History").locator("table", { hasText: "Reported step" }).locator(`a[href$="${issued.id}"]`).waitFor();
   await tab.openPage(`receipt/${ownMetal.id}`);
   await tab.waitForText("It may have been at a retired one: Chicago");
+  await tab.openPage(`receipt/${merged.id}`);
+  await tab.waitForText("39 t of copper/A");
+  const shares = await tab.getSection("After the retirement").innerText();
+  assert.match(shares, /9 t\s+Replaced.*Chicago.*30 t\s+Not replaced: its issuer is retired/s);
+  assert.doesNotMatch(await tab.readText(), /Its metal is in its successors/);
+  await tab.openPage("holdings/alice");
+  await tab.waitForText("Retired: Chicago");
+  await tab.waitForText("Metal that a retired ledger issued is not replaced");
   await tab.openPage("network");
   await tab.waitForText("Retired: Chicago");
   assert.doesNotMatch(await tab.readText(), /no quorum/);

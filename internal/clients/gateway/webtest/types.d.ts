@@ -19,6 +19,7 @@ interface Receipt {
   label: { ledgers: number[]; edges: Edge[]; removed: number[] };
   tainted_by: number[];
   retired_ledgers?: number[];
+  shares?: RetiredShare[];
   disputed_by: number[];
   controller_unverified?: boolean;
   taint_unverified?: boolean;
@@ -53,6 +54,13 @@ interface Page {
   unavailable_ledgers?: number[];
 }
 
+interface RetiredShare {
+  issuer: number;
+  quantity: string;
+  status: "replaced" | "issuer_retired" | "not_replaced" | "unknown";
+  replacement?: string;
+}
+
 interface RetiredStep {
   ledger: number;
   type: string;
@@ -78,6 +86,7 @@ interface Total {
 
 interface HoldingsPage extends Page {
   ledgers: number[];
+  retired_ledgers?: number[];
   receipts: Receipt[];
   receipt_count: number;
   totals_by_kind: (Total & { suspect_count: number; suspect_quantity: string })[];
