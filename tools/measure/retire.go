@@ -13,21 +13,55 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/benchmark/driver"
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
+	"github.com/tevora-clearing/tessera/internal/testkit/tradecheck"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-const strandingConcurrency = 4
+const (
+	strandingConcurrency = 4
+	retireFlags          = "--reason measure --yes"
+	// The checked trades of retire-busiest begin tradeLeadTime before the kill, and last for at most maxTradeSeconds.
+	tradeLeadTime   = 5 * time.Second
+	maxTradeSeconds = 120
+	tradeLifetime   = time.Minute
+	// restoreTime lets the inputs of the last refused trades return.
+	restoreTime = 2 * time.Second
+)
 
-// retirementFigures describe the retirement of the last ledger.
 type retirementFigures struct {
-	StrandedCount int     `json:"stranded_receipts"`
-	DryRunSeconds float64 `json:"dry_run_seconds"`
-	Seconds       float64 `json:"seconds"`
-	// RepeatSeconds is the time of a second run, which only searches the archives.
+	EstimatedCount int     `json:"estimated_receipts"`
+	ReclaimedCount int     `json:"reclaimed_receipts"`
+	DryRunSeconds  float64 `json:"dry_run_seconds"`
+	Seconds        float64 `json:"seconds"`
+	// RepeatSeconds is the time of a second run, which finds nothing.
 	RepeatSeconds float64 `json:"repeat_seconds"`
+	// PrunedLedgerCount counts the remaining ledgers that had pruned their archives before the kill.
+	PrunedLedgerCount int               `json:"pruned_ledgers,omitempty"`
+	Trades            tradecheck.Counts `json:"trades,omitempty"`
+}
+
+// timeRetirement runs a dry run, the retirement and its repetition.
+func (f *retirementFigures) timeRetirement(ctx context.Context, ledger label.LedgerID) error {
+	timeCommand := func(flags string, reclaimedCount *int, seconds *float64) error {
+		start := time.Now()
+		output, err := newCommand(ctx, fmt.Sprintf("ledger retire %d --json %s", ledger, flags)).Output()
+		*seconds = roundToHundredths(time.Since(start).Seconds())
+		var report retirement.Report
+		err = cmp.Or(err, json.Unmarshal(output, &report))
+		*reclaimedCount = report.ReclaimedCount
+		return err
+	}
+	var repeatedCount int
+	err := errors.Join(timeCommand("--dry-run", &f.EstimatedCount, &f.DryRunSeconds), timeCommand(retireFlags, &f.ReclaimedCount, &f.Seconds),
+		timeCommand(retireFlags, &repeatedCount, &f.RepeatSeconds))
+	if err == nil && repeatedCount > 0 {
+		return fmt.Errorf("the repeated retirement has reclaimed %d receipts, expected 0", repeatedCount)
+	}
+	return err
 }
 
 // runRetirement strands receipts at the last ledger, kills it, and retires it while the other ledgers
@@ -35,21 +69,10 @@ type retirementFigures struct {
 func runRetirement(ctx context.Context, n *network, p parameters, result *summary) error {
 	load := n.getNextWorkload(p.rate, p.seconds)
 	load.LedgerCount--
-	retired, figures := label.LedgerID(load.LedgerCount), &retirementFigures{StrandedCount: p.strandedCount}
+	retired, figures := label.LedgerID(load.LedgerCount), new(retirementFigures)
 	result.Retirement = figures
 	err := n.strandReceipts(ctx, retired, p.strandedCount)
 	if err != nil {
-		return err
-	}
-	timeCommand := func(flags string, expectedCount int, seconds *float64) error {
-		start := time.Now()
-		output, err := newCommand(ctx, fmt.Sprintf("ledger retire %d --json %s", retired, flags)).Output()
-		*seconds = time.Since(start).Seconds()
-		var report retirement.Report
-		err = cmp.Or(err, json.Unmarshal(output, &report))
-		if err == nil && report.ReclaimedCount != expectedCount {
-			return fmt.Errorf("ledger retire %s: reclaimed is %d, expected %d", flags, report.ReclaimedCount, expectedCount)
-		}
 		return err
 	}
 	_, err = n.runLoad(ctx, load, result, func() error {
@@ -57,11 +80,51 @@ func runRetirement(ctx context.Context, n *network, p parameters, result *summar
 		if err != nil {
 			return err
 		}
-		const flags = "--reason measure --yes"
-		return errors.Join(timeCommand("--dry-run", p.strandedCount, &figures.DryRunSeconds), timeCommand(flags, p.strandedCount, &figures.Seconds),
-			timeCommand(flags, 0, &figures.RepeatSeconds), restart())
+		return errors.Join(figures.timeRetirement(ctx, retired), restart())
 	})
+	if err == nil && (figures.EstimatedCount != p.strandedCount || figures.ReclaimedCount != p.strandedCount) {
+		return fmt.Errorf("%d receipts were estimated and %d reclaimed, expected %d", figures.EstimatedCount, figures.ReclaimedCount, p.strandedCount)
+	}
 	return cmp.Or(err, newCommand(ctx, "reconcile").Run())
+}
+
+// runBusiestRetirement runs the standard workload. It then kills and retires the busiest
+// ledger during other trades, and checks each of those. No scenario can follow it.
+func runBusiestRetirement(ctx context.Context, n *network, p parameters, result *summary) error {
+	trader, err := n.newParticipant("trader")
+	if err != nil {
+		return err
+	}
+	defer trader.Client.Close()
+	trades, err := tradecheck.PrepareTrades(ctx, trader, busiestLedger, p.tradeRate*maxTradeSeconds, *seed)
+	if err == nil {
+		err = runSteady(ctx, n, p, result)
+	}
+	if err != nil {
+		return err
+	}
+	figures := &retirementFigures{PrunedLedgerCount: countPrunedLedgers(ctx, trader.Client, busiestLedger)}
+	result.Retirement = figures
+	submission := trades.StartTrades(ctx, p.tradeRate, tradeLifetime)
+	timing.Sleep(ctx, tradeLeadTime)
+	_, err = n.InjectFault(ctx, chaos.Fault{Kind: chaos.Kill, Target: busiestReplicas})
+	if err == nil {
+		err = figures.timeRetirement(ctx, busiestLedger)
+	}
+	if err := errors.Join(err, submission.Finish(tradeLifetime)); err != nil {
+		return err
+	}
+	timing.Sleep(ctx, restoreTime)
+	figures.Trades, err = trades.CheckHoldings(ctx)
+	return errors.Join(err, newCommand(ctx, "reconcile").Run())
+}
+
+func countPrunedLedgers(ctx context.Context, sdk *client.Client, excluded label.LedgerID) (count int) {
+	for ledger := range sdk.ListLedgers(ctx).Subtract(label.NewSet(excluded)).All() {
+		history, _ := sdk.GetHistory(ctx, ledger, receipt.ID{1}) // A ledger that fails is not counted.
+		count += history.Pruned.Len()
+	}
+	return count
 }
 
 // strandReceipts moves count new receipts to destination, from the lower ledgers in turn.

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
+	"github.com/tevora-clearing/tessera/internal/testkit/tradecheck"
 )
 
 // scenario fills result with what it has measured, also if it returns an error.
@@ -26,7 +27,7 @@ type parameters struct {
 	chainCount, hopCount            int
 	saleCount                       int
 	connectionCount                 int
-	strandedCount                   int
+	strandedCount, tradeRate        int
 	freeMiB, consumedIDCount        int
 }
 
@@ -48,6 +49,7 @@ func newParameterSet(p *parameters) *flag.FlagSet {
 	set.IntVar(&p.consumedIDCount, "ids", 30_000_000, "age: IDs that the busiest ledger consumes")
 	set.IntVar(&p.connectionCount, "connections", 4000, "gateway: concurrent requests")
 	set.IntVar(&p.strandedCount, "stranded", 1_000_000, "retire: receipts at the retired ledger")
+	set.IntVar(&p.tradeRate, "trade-rate", 200, "retire-busiest: checked trades per second during the retirement")
 	set.IntVar(&p.chainCount, "chains", 100_000, "gateway-batch: receipts in the file")
 	set.IntVar(&p.hopCount, "hops", 3, "gateway-batch: sales of each receipt")
 	set.IntVar(&p.saleCount, "sales", 500, "idle-chain: dependent sales")
@@ -55,17 +57,18 @@ func newParameterSet(p *parameters) *flag.FlagSet {
 }
 
 var scenarios = map[string]scenario{
-	"retire":        runRetirement,
-	"steady":        runSteady,
-	"idle-chain":    runIdleChain,
-	"search":        runSearch,
-	"age":           runAging,
-	"lookups":       runLookups,
-	"gateway":       runGateway,
-	"gateway-batch": runGatewayBatch,
-	"overload":      runOverload,
-	"readers":       runReaders,
-	"short-disk":    runShortDisk,
+	"retire":         runRetirement,
+	"retire-busiest": runBusiestRetirement,
+	"steady":         runSteady,
+	"idle-chain":     runIdleChain,
+	"search":         runSearch,
+	"age":            runAging,
+	"lookups":        runLookups,
+	"gateway":        runGateway,
+	"gateway-batch":  runGatewayBatch,
+	"overload":       runOverload,
+	"readers":        runReaders,
+	"short-disk":     runShortDisk,
 }
 
 var processFaults = map[string]processFault{
@@ -123,6 +126,8 @@ func parseSteps(arguments []string) (steps []step, err error) {
 			err = errors.New("it fills the file system of -directory, so it needs -may-fill-disk")
 		case name == "idle-chain" && (*ledgerCount < minChainLedgerCount || p.saleCount == 0):
 			err = fmt.Errorf("-ledgers is %d and sales is %d, expected at least %d and 1", *ledgerCount, p.saleCount, minChainLedgerCount)
+		case name == "retire-busiest" && (*ledgerCount < tradecheck.MinLedgerCount || p.tradeRate == 0):
+			err = fmt.Errorf("-ledgers is %d and trade-rate is %d, expected at least %d and 1", *ledgerCount, p.tradeRate, tradecheck.MinLedgerCount)
 		case selectInjector(name) != "":
 			_, err = os.Stat(selectInjector(name))
 		case name == "overload" && p.capacity == 0 && !followsSearch:

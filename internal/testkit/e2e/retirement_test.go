@@ -38,6 +38,7 @@ type retirementParties struct {
 	authority, auditor, buyer profile
 	buyerKey                  receipt.PublicKey
 	cluster                   *chaos.Cluster
+	gateway                   runningGateway
 }
 
 func TestRetirement(t *testing.T) {
@@ -55,6 +56,7 @@ func TestRetirement(t *testing.T) {
 	enrollClient(p.authority, p.auditor, "--name", "auditor", "--role", "auditor")
 	enrollClient(p.authority, p.buyer, "--name", "buyer")
 	p.buyerKey = runForResult[display.Key](p.buyer, "key", "create", "dave").PublicKey
+	p.gateway = p.auditor.startGatewayProcess()
 	operators.runCommand("policy", "set", "--ledger", fmt.Sprint(fastLedger), "--require-confirmed=false")
 
 	for _, retire := range []func(*testing.T){p.retireDestroyedLedger, p.retireForkingLedger} {
@@ -65,18 +67,19 @@ func TestRetirement(t *testing.T) {
 	for _, arguments := range [][]string{{"status"}, {"evidence", "list"}, {"exposure", "3"}, {"reconcile"}, {"manifest", "publish"}} {
 		p.auditor.runCommand(arguments...)
 	}
-	gateway := p.auditor.startGatewayProcess()
 	for path, expected := range map[string]string{
 		"/network": `"retired":true`, "/status": `"retired":[3,4]`, "/incidents": `"failures":[]`, "/reconciliation": `"difference_count":0`,
 		"/ledgers/3/exposure": `"failures":[]`, "/warrants?number=1": `"failures":[]`,
-		"/owners/" + p.buyerKey.Address().String() + "/holdings": `"unavailable_ledgers":[]`,
-		"/owners/" + p.buyerKey.Address().String() + "/events":   `"unavailable_ledgers":[]`,
+		"/owners/" + p.buyerKey.Address().String() + "/holdings":                                     `"unavailable_ledgers":[]`,
+		"/owners/" + receipt.PublicKey(p.holder.signer.PublicKey()).Address().String() + "/holdings": `"retired_ledgers":[3,4]`,
+		"/owners/" + p.buyerKey.Address().String() + "/events":                                       `"unavailable_ledgers":[]`,
 	} {
-		requireContains(t, strings.Join(strings.Fields(gateway.sendRequest(t, "/v1"+path, "")), ""), expected)
+		requireContains(t, strings.Join(strings.Fields(p.gateway.sendRequest(t, "/v1"+path, "")), ""), expected)
 	}
-	// The buyer's claimed receipt returns as one receipt, and the merged one as two.
+	// The buyer's purchased receipt returns as one receipt, and the merged one as two.
 	feed := p.buyer.startGatewayProcess().sendRequest(t, "/v1/owners/dave/events", "")
 	requireDeepEqual(t, "count of reclaimed events in "+feed, strings.Count(feed, `"reclaimed"`), 3)
+	newFeedReplay(p.gateway, p.buyerKey).requireHoldings(t)
 }
 
 // sellToBuyer returns the ID of the order, whose proof the buyer's "order status" has kept.
@@ -95,24 +98,6 @@ func (p *retirementParties) sellToBuyer(t *testing.T, state receipt.State, desti
 	return request.ID.String()
 }
 
-// sellWithoutDelivery leaves the buyer with a proof of a sale that its issuer lacks, as a client of an earlier release does.
-func (p *retirementParties) sellWithoutDelivery(t *testing.T, state receipt.State) string {
-	config, err := client.LoadConfig(p.buyer.directory)
-	requireNoError(t, err)
-	config.IgnoreRetirements = true
-	sdk, err := client.New(config)
-	requireNoError(t, err)
-	defer sdk.Close()
-	request, err := sdk.BuildTransfer([]receipt.State{state}, state.Controller, p.buyerKey, client.Options{Lifetime: waitTimeout})
-	requireNoError(t, err)
-	request.Sign(p.holder.signer)
-	outcome, err := sdk.Submit(newContext(t), request)
-	requireNoError(t, err)
-	_, err = sdk.SaveTradeProof(newContext(t), nil, &outcome)
-	requireNoError(t, err)
-	return request.ID.String()
-}
-
 func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
 	holder, name := p.holder, fmt.Sprint(destroyedLedger)
 	basket := driver.ListStates(slices.Concat(holder.issueReceipts(0, basketSize/2), holder.issueReceipts(1, basketSize/2)))
@@ -128,29 +113,35 @@ func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
 	for _, input := range merge.InputStates {
 		holder.waitForStatus(input.Controller, input.ID, message.StatusConsumed)
 	}
-	dryRun := runForResult[retirement.Report](p.auditor, "ledger", "retire", name, "--dry-run")
-	requireDeepEqual(t, "estimated count", dryRun.ReclaimedCount, basketSize+2)
-
-	// Issuer 0 learns of two sales only from a claim and from another ledger's archive.
-	_, err = p.cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Partition, Target: chaos.Selector(name), Peers: "0"})
+	mixed, err := holder.sdk.BuildMerge([]receipt.State{holder.issueReceipt(0), holder.issueReceipt(destroyedLedger)}, destroyedLedger, holder.signer.PublicKey(), client.Options{Lifetime: waitTimeout})
 	requireNoError(t, err)
-	claimedOrderID := p.sellWithoutDelivery(t, stranded[0].State)
+	mixed.Sign(holder.signer)
+	mixedID := holder.requireSaved(mixed).Receipts[0].State.ID.String()
+	dryRun := runForResult[retirement.Report](p.auditor, "ledger", "retire", name, "--dry-run")
+	requireDeepEqual(t, "estimated count", dryRun.ReclaimedCount, basketSize+3)
+
+	// This reader of the holder's feed misses the sale inside the ledger.
+	follower := newFeedReplay(p.gateway, holder.signer.PublicKey())
+	follower.readEvents(t)
+	soldOrderID := p.sellToBuyer(t, stranded[0].State, destroyedLedger)
 	p.sellToBuyer(t, stranded[1].State, fastLedger)
 	_, err = p.cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Kill, Target: chaos.Selector(name)})
 	requireNoError(t, err)
 	openOrder := holder.exportReceipt(holder.issueReceipt(1), destroyedLedger)
 
-	arguments := []string{"ledger", "retire", name, "--reason", "destroyed", "--claim", p.buyer.joinPath("proofs", "ledger-"+name), "--yes"}
+	arguments := []string{"ledger", "retire", name, "--reason", "destroyed", "--yes"}
 	requireContains(t, p.authority.requireExitCode(2, arguments[:len(arguments)-1]...).stderr, "--yes")
 	requireContains(t, p.auditor.requireExitCode(1, arguments...).stderr, "authority's key")
-	requireContains(t, p.authority.requireExitCode(1, append(arguments, "--claim", "manifest.json")...).stderr, "--claim manifest.json")
-	// One receipt of the basket has left. The merge returns as two receipts, and the open order as one.
-	requireDeepEqual(t, "reclaimed count", runForResult[retirement.Report](p.authority, arguments...).ReclaimedCount, basketSize-1+2+1)
+	// One receipt of the basket has left. The merges return as three receipts, and the open order as one.
+	requireDeepEqual(t, "reclaimed count", runForResult[retirement.Report](p.authority, arguments...).ReclaimedCount, basketSize-1+3+1)
 	requireContains(t, p.authority.runCommand(arguments...), "reclaimed 0 receipts")
-	// The holder has sold two of the basket, and also has the open order's input and a receipt that ledger 3 issued.
-	p.requireLiveReceipts(t, basketSize, 4)
+	// The holder has sold two of the basket, and also has the open order's input, a share of a merge and a receipt that ledger 3 issued.
+	p.requireLiveReceipts(t, basketSize+1, 4)
+	follower.requireHoldings(t)
+	newFeedReplay(p.gateway, holder.signer.PublicKey()).requireHoldings(t)
+	p.requireUnreplacedShare(t, mixedID)
 
-	p.buyer.runCommand("order", "proof", claimedOrderID, "--output", "claim.json")
+	p.buyer.runCommand("order", "proof", soldOrderID, "--output", "trade.json")
 	merged := runForResult[display.Receipt](p.buyer, "show", mergedID)
 	requireDeepEqual(t, "merged receipt", []any{merged.Status, len(merged.ReclaimedAs), merged.ControllerUnverified}, []any{"RECLAIMED", 2, false})
 	newID := merged.ReclaimedAs[0].String()
@@ -158,7 +149,7 @@ func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
 	requireContains(t, p.buyer.runCommand("history", newID), mergedID)
 	requireContains(t, p.buyer.runCommand("history", stranded[0].State.ID.String()), "for warrant")
 	requireContains(t, p.buyer.tryCommand("transfer", newID, "--to-ledger", name).stderr, "is retired")
-	requireContains(t, p.buyer.tryCommand("order", "status", openOrder.ID.String()).stderr, "is retired")
+	requireContains(t, p.buyer.tryCommand("order", "status", openOrder.ID.String()).stdout, "REFUSED")
 	// Only the retired ledger knew this order and this receipt, which must not look like mistyped IDs.
 	localStatus := p.buyer.tryCommand("order", "status", localOrder.ID.String(), "--timeout", "5s")
 	requireContains(t, localStatus.stdout+localStatus.stderr, "holdings of the seller and the buyer")
@@ -166,6 +157,24 @@ func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
 	requireContains(t, p.buyer.runCommand("history", merge.InputStates[0].ID.String()), "Retired, and not searched")
 	requireContains(t, p.buyer.tryCommand("transfer", mergedID, "--to-ledger", "1").stderr, newID)
 	p.buyer.runCommand("transfer", newID, "--to-ledger", "1")
+}
+
+// requireUnreplacedShare takes a stranded merge of the metal of ledger 0 and of the destroyed ledger.
+func (p *retirementParties) requireUnreplacedShare(t *testing.T, id string) {
+	found := runForResult[display.Receipt](p.buyer, "show", id)
+	requireDeepEqual(t, "count of replacements", len(found.ReclaimedAs), 1)
+	requireDeepEqual(t, "shares", found.Shares, []client.RetiredShare{
+		{Issuer: 0, Quantity: 25 * receipt.Tonne, Status: client.ShareReplaced, Replacement: found.ReclaimedAs[0]},
+		{Issuer: destroyedLedger, Quantity: 25 * receipt.Tonne, Status: client.ShareIssuerRetired},
+	})
+	for _, command := range []string{"show", "history"} {
+		requireContains(t, p.buyer.runCommand(command, id), "NOT replaced: 25 t")
+	}
+	for _, path := range []string{"", "/history"} {
+		requireContains(t, p.gateway.sendRequest(t, "/v1/receipts/"+id+path, ""), `"issuer_retired"`)
+	}
+	holdings := p.buyer.requireExitCode(0, "holdings", "--owner", "dave")
+	requireContains(t, holdings.stderr, "Metal that a retired ledger issued is not replaced")
 }
 
 func (p *retirementParties) retireForkingLedger(t *testing.T) {
@@ -199,7 +208,7 @@ func (p *retirementParties) retireForkingLedger(t *testing.T) {
 
 	// The forker keeps running, and keeps its copy.
 	requireContains(t, p.authority.runCommand("ledger", "retire", fmt.Sprint(forkingLedger), "--reason", "fork", "--yes"), "reclaimed 1 receipts")
-	p.requireLiveReceipts(t, basketSize+1, 5)
+	p.requireLiveReceipts(t, basketSize+2, 5)
 	requireContains(t, p.buyer.runCommand("history", whole.ID.String()), "into ["+mergedID+"]")
 	requireContains(t, p.buyer.runCommand("history", mergedID), "for warrant")
 	requireContains(t, p.auditor.runCommand("reconcile"), "void")

@@ -9,7 +9,6 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 )
 
-// The first run seals nothing, so only the profile can tell the second one of that retirement.
 func TestRetirementOfTwoDestroyedLedgers(t *testing.T) {
 	t.Parallel()
 	authority := newProfile(t)
