@@ -16,10 +16,10 @@ Version 4 changes the commit protocol itself, so each of its rules would have ne
 
 ## Decisions
 
-**One frozen package with private formats.** `legacy` is a copy of `ledger` with its own `message`, `transition`, `reclaim`, `challenge` and `indexkey`.
-A filter in front of the live decoders would have been 2,200 lines shorter, but version 4 deletes a message kind and changes the payload of `Reclaim`.
-`receipt` and `proof` stay shared. Three checks make the frozen rules reject what those two now accept: a header with issuers, a state with terms, and
-evidence that contains either. They matter because a dishonest ledger can send the new formats to one that has not upgraded, whose log must replay later.
+**One frozen package.** `legacy` is a copy of `ledger`. It first had private copies of `message`, `challenge` and `indexkey` too, so that the rewrite could not break it.
+Those 1,700 lines were deleted once the new formats were known, because archives need the live decoders to read the old ones anyway. It keeps its own
+`transition`, which holds rules, and the old payloads of retirements. Its decoder rejects what version 4 has added: message kinds, reasons, a header with issuers
+and a state with terms, also inside evidence. That matters because a dishonest ledger can send the new formats to one that has not upgraded, whose log must replay later.
 
 **No summaries or prefetches.** The copy decodes every message. The release's tests had required equal results with and without summaries.
 With the reads and the verification of requests, this removed about a fifth of the copy. My first attempt broke baskets: `sendSettle` decoded an order without

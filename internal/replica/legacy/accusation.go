@@ -4,17 +4,12 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
+	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/transition"
-	livemessage "github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
 var errMalformedStatement = errors.New("a statement of the evidence is malformed")
-
-func parseAccusation(kind message.RequestKind, payload []byte) (proof.Accusation, error) {
-	return proof.ParseAccusation(livemessage.RequestKind(kind), payload)
-}
 
 // verifyAccusation takes a statement in a later format for malformed. Package proof
 // accepts one, but has kept its verdict on every statement that these rules decode.
@@ -34,5 +29,5 @@ func (l *Ledger) verifyAccusation(accusation proof.Accusation) error {
 
 func isMalformedStatement(proven proof.StatementProof) bool {
 	_, err := transition.ParseStatement(proven.Network(), proven.Author(), proven.Message)
-	return err != nil && message.PeekKind(proven.Message).IsStatement()
+	return err != nil && wire.PeekKind(proven.Message).IsStatement()
 }

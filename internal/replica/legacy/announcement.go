@@ -2,8 +2,8 @@ package legacy
 
 import (
 	"github.com/tevora-clearing/tessera/internal/common/codec"
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 )
 
 // announcement is what this ledger knows of the rules of a ledger, which may be
@@ -80,7 +80,7 @@ func (l *Ledger) loadAnnouncements() {
 	l.informedPeers = decodeSet(l.getSetting(settingInformedPeers))
 	clear(l.announced[:])
 	for index := range l.manifest.Ledgers {
-		l.announced[index].policy = message.Policy(l.manifest.Ledgers[index].GenesisPolicy())
+		l.announced[index].policy = l.manifest.Ledgers[index].GenesisPolicy()
 	}
 	l.announcements.Scan(0, func(key, value []byte) bool {
 		stored, reader := &l.announced[key[0]], codec.NewReader(value)

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/challenge"
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 

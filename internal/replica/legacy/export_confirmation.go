@@ -3,7 +3,9 @@ package legacy
 import (
 	"encoding/binary"
 
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
+	"github.com/tevora-clearing/tessera/internal/common/wire"
+	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/transition"
+
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -16,8 +18,8 @@ type inputGroup struct {
 	inputCount     uint16
 }
 
-func (g inputGroup) makeConfirmExport(orderID *receipt.OrderID) *message.Message {
-	return &message.Message{Kind: message.KindConfirmExport, OrderID: *orderID, Source: g.source, InputCount: int(g.inputCount)}
+func (g inputGroup) encodeConfirmExport(orderID *receipt.OrderID) []byte {
+	return transition.AppendConfirmExport(nil, orderID, g.source, int(g.inputCount))
 }
 
 // makeEarlyConfirmKey returns the key of a ConfirmExport. Its value names the issuer.
@@ -80,7 +82,7 @@ func collectBlockConfirms(batches []preparedBatch) map[blockConfirm]bool {
 	confirms := map[blockConfirm]bool{}
 	for _, batch := range batches {
 		for _, encoded := range batch.Encoded {
-			if message.PeekKind(encoded) == message.KindConfirmExport {
+			if wire.PeekKind(encoded) == transition.KindConfirmExport {
 				confirms[blockConfirm{batch.Sender, string(encoded)}] = true
 			}
 		}
@@ -98,8 +100,7 @@ func (l *Ledger) peekConfirmExports(orderID *receipt.OrderID, groups []inputGrou
 		if group.issuer == l.id {
 			continue
 		}
-		l.encodeBuffer = group.makeConfirmExport(orderID).AppendTo(l.encodeBuffer[:0])
-		if !l.blockConfirms[blockConfirm{group.issuer, string(l.encodeBuffer)}] || l.retired.Contains(group.issuer) {
+		if !l.blockConfirms[blockConfirm{group.issuer, string(group.encodeConfirmExport(orderID))}] || l.retired.Contains(group.issuer) {
 			return label.Set{}
 		}
 		confirmedBy.Add(group.issuer)

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/indexkey"
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -104,7 +104,7 @@ func (l *Ledger) hasFinalForward(key []byte) bool {
 // extractUsablePayload returns the part of a Fault's payload that proves its accusation, now or possibly under
 // a later manifest, or nil. The result is deterministic, because an accusation verifies from the manifest alone.
 func (l *Ledger) extractUsablePayload(forwarded *preparedMessage) []byte {
-	accusation, err := parseAccusation(forwarded.FaultKind, forwarded.Payload)
+	accusation, err := proof.ParseAccusation(forwarded.FaultKind, forwarded.Payload)
 	if err != nil || accusation.Accused() != forwarded.Accused {
 		return nil
 	}

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/common/signature"
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 	"github.com/tevora-clearing/tessera/signing"

@@ -4,10 +4,12 @@
 package legacy
 
 import (
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/indexkey"
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
+	"github.com/tevora-clearing/tessera/internal/common/wire"
+	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/transition"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 	"github.com/tevora-clearing/tessera/signing"
@@ -149,7 +151,7 @@ func (l *Ledger) applyBatches(batches []preparedBatch) (messageCount int) {
 		for index, received := range batch.messages {
 			if received != nil {
 				l.handleMessage(received, batch.SenderHeight)
-			} else if encoded := batch.Encoded[index]; message.PeekKind(encoded).IsStatement() {
+			} else if encoded := batch.Encoded[index]; wire.PeekKind(encoded).IsStatement() {
 				l.recordInvalidStatement(batch.Sender, len(encoded))
 			}
 			l.drainLocalWork()
@@ -223,7 +225,7 @@ func (l *Ledger) handleMessage(received *preparedMessage, senderHeight uint64) {
 		l.handleSettle(received.Author, received.OrderID)
 	case message.KindSettleNotice:
 		l.handleSettleNotice(received.Author, &received.OrderID)
-	case message.KindConfirmExport:
+	case transition.KindConfirmExport:
 		l.handleConfirmExport(&received.OrderID, inputGroup{received.Source, received.Author, uint16(received.InputCount)})
 	case message.KindReturn:
 		l.handleReturn(received)

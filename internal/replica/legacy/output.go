@@ -1,9 +1,9 @@
 package legacy
 
 import (
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/indexkey"
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 )
 
 // Output receives the effects of a block. It must copy its arguments.
@@ -23,21 +23,23 @@ func (l *Ledger) sendMessage(to label.LedgerID, outgoing *message.Message, urgen
 
 // sendStatement is sendMessage with the encodedOrder of Message.AppendWithEncodedOrder.
 func (l *Ledger) sendStatement(to label.LedgerID, outgoing *message.Message, encodedOrder []byte, urgent bool) {
+	l.sendEncoded(to, outgoing.AppendWithEncodedOrder(nil, encodedOrder), urgent)
+}
+
+// sendEncoded may retain encoded.
+func (l *Ledger) sendEncoded(to label.LedgerID, encoded []byte, urgent bool) {
 	if l.retired.Contains(to) {
 		return
 	}
-	l.encodeBuffer = outgoing.AppendWithEncodedOrder(l.encodeBuffer[:0], encodedOrder)
-	l.chargeWork(len(l.encodeBuffer))
-	if to != l.id {
-		if !l.informedPeers.Contains(to) {
-			l.sendAnnouncements(label.NewSet(to))
-		}
-		l.output.SendMessage(to, l.encodeBuffer, urgent)
+	l.chargeWork(len(encoded))
+	if to == l.id {
+		l.localMessages = append(l.localMessages, encoded)
 		return
 	}
-	l.localMessages = extendSlice(l.localMessages)
-	last := &l.localMessages[len(l.localMessages)-1]
-	*last = append((*last)[:0], l.encodeBuffer...)
+	if !l.informedPeers.Contains(to) {
+		l.sendAnnouncements(label.NewSet(to))
+	}
+	l.output.SendMessage(to, encoded, urgent)
 }
 
 func (l *Ledger) emitEvent(event *message.Event) { l.emitReceipts(event, nil) }

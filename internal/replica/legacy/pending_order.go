@@ -3,7 +3,7 @@ package legacy
 import (
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/indexkey"
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )

@@ -1,8 +1,8 @@
 package legacy
 
 import (
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
 	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/reclaim"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -34,7 +34,7 @@ func (p *preparer) openPayload(body *requestBody) (err error) {
 	case message.RequestReclaim:
 		return p.openReclaim(body)
 	default:
-		accusation, err := parseAccusation(body.Kind, body.Payload)
+		accusation, err := proof.ParseAccusation(body.Kind, body.Payload)
 		if err == nil {
 			body.accused = accusation.Accused()
 		}

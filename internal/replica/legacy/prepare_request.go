@@ -3,9 +3,9 @@ package legacy
 import (
 	"fmt"
 
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/challenge"
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
+	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )

@@ -3,10 +3,10 @@ package legacy
 import (
 	"slices"
 
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/indexkey"
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -46,7 +46,7 @@ func (l *Ledger) maybePrepareSettle(step *registryStep, consumed []consumedDiges
 	l.valueBuffer = append(append(l.valueBuffer[:0], value...), outputs...)
 	l.preparedSettles.Put(step.orderID[:], l.valueBuffer)
 	group := inputGroup{source: step.author, issuer: l.id, inputCount: uint16(len(consumed))}
-	l.sendMessage(step.holder, group.makeConfirmExport(&step.orderID), true)
+	l.sendEncoded(step.holder, group.encodeConfirmExport(&step.orderID), true)
 	return true
 }
 

@@ -68,7 +68,7 @@ func TestRecordedBlocksCatchPlantedBug(t *testing.T) {
 	const settingWrite = "l.settings.Put([]byte{settingFaulty}, l.faulty.AppendTo(nil))"
 	bugs := []planted.Bug{
 		{Name: "reordered_writes", File: "faults.go", Old: settingWrite, New: "defer " + settingWrite},
-		{Name: "accepts_later_header", File: "internal/message/message.go", Old: "m.Order.Header.NamesIssuers()", New: "false"},
+		{Name: "accepts_later_header", File: "internal/transition/format.go", Old: "s.Order.Header.NamesIssuers()", New: "false"},
 		{Name: "accepts_reported_terms", File: "state_report.go", Old: "preimage.State.Terms != nil", New: "false"},
 		{Name: "accepts_later_evidence", File: "accusation.go", Old: "return errMalformedStatement", New: "return nil"},
 	}

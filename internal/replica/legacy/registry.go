@@ -2,9 +2,9 @@ package legacy
 
 import (
 	"github.com/tevora-clearing/tessera/internal/common/preimage"
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
 	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/transition"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 

@@ -2,9 +2,9 @@ package legacy
 
 import (
 	"github.com/tevora-clearing/tessera/internal/common/codec"
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
 	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/reclaim"
 	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/transition"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 

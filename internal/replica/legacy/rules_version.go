@@ -1,7 +1,7 @@
 package legacy
 
 import (
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
+	"github.com/tevora-clearing/tessera/message"
 )
 
 // The versions of the execution rules. A ledger starts at version 0, and a block

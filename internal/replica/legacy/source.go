@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/indexkey"
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 

@@ -3,9 +3,9 @@ package legacy
 import (
 	"slices"
 
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/indexkey"
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -70,5 +70,15 @@ func (l *Ledger) sendPartsToIssuers(statement *message.Message, issuers label.Se
 // indexStatement lets the archive find a received statement by its order and
 // by the receipts that it consumes or produces.
 func (l *Ledger) indexStatement(statement *preparedMessage) {
-	l.addIndexKeys(indexkey.AppendStatementKeys(l.indexKeys[:0], &statement.Statement))
+	l.output.AddIndexKey(indexkey.ForOrder(statement.OrderID))
+	for index := range statement.States {
+		l.output.AddIndexKey(indexkey.ForReceipt(statement.States[index].ID))
+	}
+	for _, step := range statement.Steps {
+		for index := range step.Outputs {
+			if statement.Kind == message.KindSettle && step.Item.Type != receipt.Transfer {
+				l.output.AddIndexKey(indexkey.ForReceipt(step.Outputs[index].ID))
+			}
+		}
+	}
 }

@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/identifier"
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/indexkey"
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
+	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 

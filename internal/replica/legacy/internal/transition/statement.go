@@ -1,13 +1,12 @@
-// Package transition derives from a channel message the digests that it consumes and
-// produces. Issuers track backing by them, and evidence is verified with them.
+// Package transition decodes the messages of rules versions 0 to 3, and derives the digests that they consume and produce.
 package transition
 
 import (
 	"errors"
 	"fmt"
 
-	"github.com/tevora-clearing/tessera/internal/replica/legacy/internal/message"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -20,6 +19,9 @@ var ErrInvalidStatement = errors.New("invalid statement")
 type Statement struct {
 	message.Message
 	Author label.LedgerID
+	// Source and InputCount are those of KindConfirmExport.
+	Source     label.LedgerID
+	InputCount int
 	// Steps is empty unless Kind.IsStatement.
 	Steps []Step
 
@@ -51,12 +53,6 @@ func (s *Statement) Parse(network receipt.NetworkID, author label.LedgerID, enco
 	}
 	s.ComputeSteps()
 	return nil
-}
-
-// Decode sets Message and EncodedOrder, without validating them or computing Steps.
-func (s *Statement) Decode(encoded []byte) (err error) {
-	s.encodedOrder, err = s.Unmarshal(encoded)
-	return err
 }
 
 // EncodedOrder returns the part of the parsed input that AppendWithEncodedOrder takes.
