@@ -220,12 +220,11 @@ func (r *AlertReader) pollLedger(ledger label.LedgerID) {
 	ctx, cancel := context.WithTimeout(r.client.ctx, feedTimeout)
 	defer cancel()
 	suspects, err := queryMatchingJSON[api.SuspectsResult](ctx, r.client, ledger, api.QuerySuspects, nil)
-	isUnknownQuery := errors.Is(err, ErrInvalidRequest)
 	suspects.Faulty = suspects.Faulty.Union(r.client.faults.getProvenFaults())
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.polling = r.polling.Subtract(label.NewSet(ledger))
-	if err == nil || isUnknownQuery {
+	if err == nil {
 		r.suspects[ledger] = suspects
 	} else {
 		delete(r.suspects, ledger)
@@ -236,8 +235,5 @@ func (r *AlertReader) pollLedger(ledger label.LedgerID) {
 // unanswered. It disputes each of its receipts whose label names one. No evidence proves the claim.
 func (c *Client) ListDisputedLedgers(ctx context.Context, ledger label.LedgerID) (label.Set, error) {
 	suspects, err := queryMatchingJSON[api.Suspects](ctx, c, ledger, api.QuerySuspects, nil)
-	if errors.Is(err, ErrInvalidRequest) { // A release without this query has no challenges.
-		return label.Set{}, nil
-	}
 	return suspects.Disputed.Intersect(c.keyring.RemainingLedgers()), err
 }

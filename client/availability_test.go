@@ -59,7 +59,7 @@ func TestOrderIsNotSentWhileLedgerIsDown(t *testing.T) {
 			if script.exchange != nil {
 				return // Its streams stay blocked.
 			}
-			network.setScript(fakeScript{register: network.scriptRegistration(request), decide: func(replica proof.ReplicaID, tag uint64, response *api.ResponseBatch) {
+			network.setScript(fakeScript{register: network.scriptRegistration(transfer), decide: func(replica proof.ReplicaID, tag uint64, response *api.ResponseBatch) {
 				if replica.Ledger == destinationLedger {
 					network.addOutcomes(response, destinationLedger, []uint64{tag}, event)
 				}

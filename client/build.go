@@ -120,7 +120,6 @@ func (c *Client) buildSplit(state receipt.State, backings []receipt.Backing, opt
 // BuildIssue returns the request that issues warrants at ledger, with their kinds
 // normalized. The operator signs it.
 func (c *Client) BuildIssue(ledger label.LedgerID, warrants []message.Warrant, options Options) *Request {
-	// Numbers stay as written: a ledger with older rules recognizes only the exact spelling.
 	warrants = slices.Clone(warrants)
 	var numberError error
 	for index := range warrants {

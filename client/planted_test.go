@@ -14,6 +14,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"unverified event", "verify.go", "case !v.paths.VerifyPath(", "case false && !v.paths.VerifyPath(", "TestLyingWatcher/edited", "outcome is REFUSED"},
 		{"header of any ledger", "verify.go", "certified.Header.Ledger != s.ledger", "false", "TestLyingWatcher/other_ledger", "outcome is REFUSED"},
 		{"event of any order", trackingDirectory + "commit.go", "id != t.ID", "false", "TestLyingWatcher/other_order", "outcome is REFUSED"},
+		{"saved without the issuer", trackingDirectory + "commit.go", "case missing.IsEmpty():", "case true:", "TestLyingReplicaOfTheIssuer/silence/PENDING", "outcome is SAVED"},
 		{"expiry from one replica", trackingDirectory + "responses.go", "t.expired.Len() >= proof.QuorumSize", "true", "TestLyingWatcher/expiry", "outcome is REFUSED"},
 		{"any rejection is final", trackingDirectory + "machine.go", "sources.Len() == 1", "true", "TestRejectionByOne", "outcome is REFUSED"},
 		{"controller's taint only", "taint.go", "c.faults.completeView(&call.views[index], unreported, err)", "_, _ = index, unreported", "TestFirstReadHasTaint", "tainted by {}"},

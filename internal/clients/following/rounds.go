@@ -89,7 +89,7 @@ func (l *ledgerWatch) runRounds() {
 		result.answered, result.isFinished = l.queryReplicas()
 		// After a timeout the replicas may be overloaded, and a read for each owner would keep them so.
 		if result.isFinished && result.answered.Len() < proof.QuorumSize {
-			// Replicas are unreachable, or run a release without subscriptions.
+			// Replicas are unreachable, or have refused the subscription.
 			ctx, cancel := context.WithTimeout(l.ctx, queryTimeout)
 			result.height, result.err = l.source.GetHeight(ctx, l.id)
 			cancel()

@@ -152,12 +152,17 @@ func (m *Machine) HandleEvent(replica uint8, tag uint64, id receipt.OrderID, kin
 
 // SetExcludedLedgers passes the ledgers that the client has verified to be faulty or retired. Both sets only grow.
 func (m *Machine) SetExcludedLedgers(faulty, retired label.Set) {
-	isChanged := faulty.Contains(m.ledger) != m.faulty.Contains(m.ledger) || retired.Contains(m.ledger) != m.retired.Contains(m.ledger)
+	isChanged := faulty != m.faulty || retired != m.retired
 	m.faulty, m.retired = faulty, retired
 	if isChanged {
-		m.scanTrackers(maxTime, m.advanceTracker)
+		m.scanTrackers(maxTime, func(t *tracker) {
+			m.updateCommit(t.Operation, keepState)
+			m.advanceTracker(t)
+		})
 	}
 }
+
+func keepState(*commitState) (Result, bool, error) { return 0, false, nil }
 
 func (m *Machine) isExcluded(t *tracker) bool {
 	return m.retired.Contains(m.ledger) || t.isRegistration && m.faulty.Contains(m.ledger)
@@ -167,7 +172,7 @@ func (m *Machine) isExcluded(t *tracker) bool {
 func (m *Machine) skipTracker(t *tracker) {
 	operation := t.Operation
 	m.discardTracker(t)
-	m.updateCommit(operation, func(*commitState) (Result, bool, error) { return 0, false, nil })
+	m.updateCommit(operation, keepState)
 }
 
 // assumeRegistration counts the issuer of t without its certificate.

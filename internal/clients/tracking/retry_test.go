@@ -30,10 +30,10 @@ type sentEntry struct {
 // fakeHost runs a Machine in simulated time.
 type fakeHost struct {
 	*Machine
-	disconnected ReplicaSet
-	entries      []sentEntry
-	answerCount  int
-	results      []Result
+	disconnected, fullQueues ReplicaSet
+	entries                  []sentEntry
+	answerCount              int
+	results                  []Result
 }
 
 func newFakeHost(t testing.TB, ledger label.LedgerID, disconnected ReplicaSet, orderCount uint64) *fakeHost {
@@ -48,7 +48,9 @@ func newFakeHost(t testing.TB, ledger label.LedgerID, disconnected ReplicaSet, o
 }
 
 func (h *fakeHost) IsDisconnected(replica uint8) bool { return h.disconnected.Contains(replica) }
-func (h *fakeHost) CanSend(replica uint8) bool        { return !h.IsDisconnected(replica) }
+func (h *fakeHost) CanSend(replica uint8) bool {
+	return !(h.disconnected | h.fullQueues).Contains(replica)
+}
 
 func (h *fakeHost) SendEntry(replica uint8, entry api.RequestEntry, _ time.Duration) {
 	_, isWatch := entry.(*api.Watch)
