@@ -136,9 +136,10 @@ func (op *operation) checkOutputsOfItems(outputs []message.ReceiptView) error {
 		item := &op.items[itemIndex]
 		for index := range item.OutputCount() {
 			id, owner := receipt.DeriveID(op.ID, receipt.Position{Item: itemIndex, Index: index}), item.Owner
-			if item.Type == receipt.Transfer {
+			switch item.Type {
+			case receipt.Transfer:
 				id = item.Inputs[0].ID
-			} else if item.Type == receipt.Split {
+			case receipt.Split:
 				owner = item.Outputs[index].Owner
 			}
 			if len(outputs) == 0 || outputs[0].State.ID != id || outputs[0].State.Owner != owner || outputs[0].State.Origin != op.ID.Origin() {
