@@ -15,6 +15,9 @@ const (
 	// QueryRequest takes a 32-byte order ID and returns the encoded
 	// message.Request with that ID, if the ledger's archive has it.
 	QueryRequest = "request"
+	// QueryPartialOrder takes a 32-byte order ID and returns the encoded receipt.PartialOrder
+	// of a message with that order, if the ledger's archive has one. An issuer receives only its own items.
+	QueryPartialOrder = "partial-order"
 	// QueryHeight takes no body and returns the committed height.
 	QueryHeight = "height"
 	// QueryHistory takes a HistoryQuery and returns an EventsResult.

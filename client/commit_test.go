@@ -248,6 +248,32 @@ func TestIssuerDecidesAfterTheRetirementOfTheDestination(t *testing.T) {
 	}
 }
 
+func TestLookupByIDNeedsOnlyThePartOfTheOrderThatAnIssuerHas(t *testing.T) {
+	f := newSaleFixture(t, Options{})
+	states := []receipt.State{f.newView(receipt.ID{1}, 1, destinationLedger).State, f.newView(receipt.ID{2}, 1, destinationLedger).State}
+	states[1].Backing = receipt.Backing{{Issuer: thirdLedger, Quantity: 1}}
+	request, err := f.client.BuildTransfer(states, destinationLedger, receipt.PublicKey{3}, Options{})
+	requireNoError(t, err)
+	part := (&receipt.ItemSelector{Order: &request.Order}).SelectItems([]int{0})
+	forged := part
+	forged.Header.Issuers = label.NewSet(sourceLedger, destinationLedger)
+	f.setScript(fakeScript{register: f.scriptRegistration(request), query: func(replica proof.ReplicaID, query *api.Query) []byte {
+		switch {
+		case query.Kind != api.QueryPartialOrder || replica.Ledger != sourceLedger:
+			return nil
+		case replica.Index == 1:
+			return forged.AppendTo(nil)
+		}
+		return part.AppendTo(nil)
+	}})
+	f.retireDestination()
+	outcome, err := f.client.GetOutcome(newContext(t, hangTimeout), request.ID)
+	requireOutcome(t, outcome, err, Saved, nil)
+	if count := len(outcome.ListRegistrationProofs()); count != 2 {
+		t.Errorf("outcome has %d registrations, expected 2", count)
+	}
+}
+
 func TestSettledOrderIsUndoneIfItsDestinationIsRetiredBeforeTheRegistration(t *testing.T) {
 	f := newSaleFixture(t, Options{})
 	f.answerIssuer = func(r reply, _ *api.Watch) { r.claimExpiry(true) }

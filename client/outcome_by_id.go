@@ -98,6 +98,11 @@ func (c *Client) waitForRequest(ctx context.Context, ledger label.LedgerID, id r
 			}
 			return nil
 		})
+		if errors.Is(err, ErrNotFound) && !c.keyring.RetiredLedgers().IsEmpty() {
+			if header := c.findHeaderOfRetiredOrder(ctx, ledger, id); header != nil {
+				return header, nil
+			}
+		}
 		isAbsent = !isDecided && (isAbsent || errors.Is(err, ErrNotFound))
 		switch {
 		case err == nil:
@@ -116,6 +121,25 @@ func (c *Client) waitForRequest(ctx context.Context, ledger label.LedgerID, id r
 			return nil, err
 		}
 	}
+}
+
+// findHeaderOfRetiredOrder returns nil unless ledger has a part of order id, and its destination is retired. The
+// sources, which had all its items, may be retired too. The issuers then decide the order, and the header names them.
+func (c *Client) findHeaderOfRetiredOrder(ctx context.Context, ledger label.LedgerID, id receipt.OrderID) *Request {
+	var order receipt.PartialOrder
+	err := c.Query(ctx, ledger, api.QueryPartialOrder, id[:], func(answer []byte) error {
+		if _, err := order.DecodeAt(answer, 0); err != nil {
+			return err
+		}
+		if computedID, err := order.ComputeID(c.Network()); err != nil || computedID != id || order.Validate(c.keyring.LedgerCount()) != nil {
+			return fmt.Errorf("%w: a replica returned no valid part of order %v", ErrNotFound, id)
+		}
+		return nil
+	})
+	if err != nil || !c.keyring.RetiredLedgers().Contains(order.Header.Destination) {
+		return nil
+	}
+	return &Request{Request: message.Request{Kind: message.RequestOrder, Order: receipt.Order{Header: order.Header}}, ID: id, isHeaderOnly: true}
 }
 
 // pollDecision watches id at ledger for up to requestPollInterval. It returns

@@ -40,6 +40,8 @@ type Request struct {
 	priorDeciderHeight, priorSourceHeight uint64
 	// isNewAfterRetirement means that the deciding ledger was retired before the request existed.
 	isNewAfterRetirement bool
+	// isHeaderOnly marks a result of findHeaderOfRetiredOrder, which can only be watched.
+	isHeaderOnly bool
 	// buildError is the error of a Build method that returns none.
 	buildError error
 	// operatorKey is the second signer of a redemption. Nil means unknown.

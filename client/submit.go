@@ -60,7 +60,7 @@ func (c *Client) submitRequest(ctx context.Context, request *Request, wasSaved b
 
 // Watch waits for the outcome of request like Submit, but does not send it.
 func (c *Client) Watch(ctx context.Context, request *Request) (Outcome, error) {
-	if err := request.Validate(c.keyring.LedgerCount()); err != nil {
+	if err := request.Validate(c.keyring.LedgerCount()); err != nil && !request.isHeaderOnly {
 		return Outcome{OrderID: request.ID}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	sources, _ := request.getRoute()

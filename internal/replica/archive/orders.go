@@ -159,17 +159,51 @@ func findRequestInBlock(store Store, height uint64, network receipt.NetworkID, i
 			return bytes.Clone(encoded), true, nil
 		}
 	}
+	order, err := findDeliveredOrder(&payload, network, id)
+	if order == nil || !order.IsComplete() {
+		return nil, false, err
+	}
+	request = message.Request{Kind: message.RequestOrder, Order: order.Order}
+	return request.AppendTo(nil), false, nil
+}
+
+// FindPartialOrder returns the encoded part of order id that a message has delivered, or nil if the archive lacks one.
+func FindPartialOrder(store Store, network receipt.NetworkID, id receipt.OrderID) ([]byte, error) {
+	heights, err := findOrderHeights(store, id)
+	for _, height := range heights {
+		payload, err := ReadPayload(store, height)
+		if err != nil {
+			return nil, err
+		}
+		order, err := findDeliveredOrder(&payload, network, id)
+		if order != nil {
+			return order.AppendTo(nil), nil
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return nil, err
+}
+
+// findDeliveredOrder prefers the complete order. It returns nil if no message of payload has a part of it.
+func findDeliveredOrder(payload *blockdata.Payload, network receipt.NetworkID, id receipt.OrderID) (found *receipt.PartialOrder, _ error) {
 	deliveries, err := payload.ParseDeliveries()
 	for _, delivery := range deliveries {
 		for _, batch := range delivery.Batches {
 			for _, encoded := range batch.Messages {
 				received, err := message.ParseMessage(encoded)
-				if order := &received.Order.Order; err == nil && len(order.Items) > 0 && order.ComputeID(network) == id {
-					request = message.Request{Kind: message.RequestOrder, Order: *order}
-					return request.AppendTo(nil), false, nil
+				if err != nil || len(received.Order.Items) == 0 || received.Order.Header.Deadline != id.Deadline() {
+					continue
+				}
+				if receivedID, err := received.Order.ComputeID(network); err == nil && receivedID == id {
+					found = new(received.Order)
+					if found.IsComplete() {
+						return found, nil
+					}
 				}
 			}
 		}
 	}
-	return nil, false, err
+	return found, err
 }

@@ -93,6 +93,17 @@ func TestFindRequestReadsRequestsAndDeliveries(t *testing.T) {
 	}
 }
 
+func TestFindPartialOrderReadsDeliveries(t *testing.T) {
+	var store archivetest.Store
+	id := appendExport(&store, prooftest.NewState(1, 2))
+	encoded, err := archive.FindPartialOrder(&store, prooftest.Network, id)
+	var order receipt.PartialOrder
+	_, decodeErr := order.DecodeAt(encoded, 0)
+	if actual, idErr := order.ComputeID(prooftest.Network); errors.Join(err, decodeErr, idErr) != nil || actual != id {
+		t.Errorf("order is %v with error %v, expected %v", actual, errors.Join(err, decodeErr, idErr), id)
+	}
+}
+
 func TestFindReferencesReadsEachBlockOnce(t *testing.T) {
 	firstID, first := newOrder("first")
 	secondID, second := newOrder("second")

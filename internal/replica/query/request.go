@@ -7,6 +7,14 @@ import (
 )
 
 func (s *Service) handleRequest(q request) (response, error) {
+	return s.searchOrder(q, archive.FindRequest)
+}
+
+func (s *Service) handlePartialOrder(q request) (response, error) {
+	return s.searchOrder(q, archive.FindPartialOrder)
+}
+
+func (s *Service) searchOrder(q request, find func(archive.Store, receipt.NetworkID, receipt.OrderID) ([]byte, error)) (response, error) {
 	const idBytes = len(receipt.OrderID{})
 	if len(q.body) != idBytes {
 		return response{}, newError(api.ErrorCode_INVALID, "order ID has %d bytes, expected %d", len(q.body), idBytes)
@@ -14,7 +22,7 @@ func (s *Service) handleRequest(q request) (response, error) {
 	id, network := receipt.OrderID(q.body), s.config.Keyring.Network()
 	return response{build: func() ([]byte, error) {
 		wasCovered := archive.CoversOrder(q.meter, id)
-		encoded, err := archive.FindRequest(q.meter, network, id)
+		encoded, err := find(q.meter, network, id)
 		if encoded == nil && err == nil {
 			q.meter.needsOlderBlocks = !wasCovered || !archive.CoversOrder(q.meter, id)
 			return nil, newError(api.ErrorCode_NOT_FOUND, "request %v is not in the archive", id)

@@ -56,6 +56,7 @@ var definitions = map[string]definition{
 	api.QueryPolicy:           {roleAny, costState, (*Service).handlePolicy},
 	api.QueryRegistration:     {roleAny, costState, (*Service).handleRegistration},
 	api.QueryRequest:          {roleAny, costState | costArchive, (*Service).handleRequest},
+	api.QueryPartialOrder:     {roleAny, costState | costArchive, (*Service).handlePartialOrder},
 	api.QueryReferences:       {roleAny, costState | costArchive, decodeJSON((*Service).handleReferences)},
 	api.QuerySuspects:         {roleAny, costState, (*Service).handleSuspects},
 	api.QueryHistory:          {roleAny, costState | costArchive, decodeJSON((*Service).handleHistory)},
