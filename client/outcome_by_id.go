@@ -26,9 +26,22 @@ var errNotReceived = errors.New("the ledger has not received the request")
 
 // GetOutcome waits for the outcome of a request of which only the ID is known,
 // under the rules of Submit. Any ledger could certify an event with that ID, so
-// it first fetches the request, which names the ledger that decides it. Watch
+// it first fetches the request, whose signed header names the destination and the issuers. Watch
 // is cheaper for a caller that still has the request.
 func (c *Client) GetOutcome(ctx context.Context, id receipt.OrderID) (Outcome, error) {
+	return c.resolveRequest(ctx, id, func(request *Request) (Outcome, error) { return c.Watch(ctx, request) })
+}
+
+// GetFastOutcome is GetOutcome for a caller that accepts what Options.Fast describes.
+func (c *Client) GetFastOutcome(ctx context.Context, id receipt.OrderID) (Outcome, error) {
+	return c.resolveRequest(ctx, id, func(request *Request) (Outcome, error) {
+		request.Fast = true
+		return c.Watch(ctx, request)
+	})
+}
+
+// resolveRequest returns the result of getOutcome for the request id, unless no ledger has that request.
+func (c *Client) resolveRequest(ctx context.Context, id receipt.OrderID, getOutcome func(*Request) (Outcome, error)) (Outcome, error) {
 	searchContext, cancelSearch := context.WithCancel(ctx)
 	defer cancelSearch()
 	searched := c.ListLedgers(ctx)
@@ -39,7 +52,7 @@ func (c *Client) GetOutcome(ctx context.Context, id receipt.OrderID) (Outcome, e
 		response := <-responses
 		if response.err == nil {
 			cancelSearch()
-			outcome, err := c.Watch(ctx, response.value)
+			outcome, err := getOutcome(response.value)
 			if errors.Is(err, ErrLedgerRetired) {
 				err = fmt.Errorf("%w; %s", err, retiredOrderAdvice)
 			}
@@ -54,7 +67,7 @@ func (c *Client) GetOutcome(ctx context.Context, id receipt.OrderID) (Outcome, e
 	unknown := Outcome{OrderID: id, IsUnknownID: true, MayBeAtRetiredLedger: !c.keyring.RetiredLedgers().IsEmpty()}
 	switch {
 	case lastError == nil && !c.keyring.RemainingLedgers().IsSubsetOf(searched):
-		return c.GetOutcome(ctx, id)
+		return c.resolveRequest(ctx, id, getOutcome)
 	case lastError == nil && canArrive:
 		return unknown, nil
 	case lastError == nil && unknown.MayBeAtRetiredLedger:
@@ -85,6 +98,11 @@ func (c *Client) waitForRequest(ctx context.Context, ledger label.LedgerID, id r
 			}
 			return nil
 		})
+		if errors.Is(err, ErrNotFound) && !c.keyring.RetiredLedgers().IsEmpty() {
+			if header := c.findHeaderOfRetiredOrder(ctx, ledger, id); header != nil {
+				return header, nil
+			}
+		}
 		isAbsent = !isDecided && (isAbsent || errors.Is(err, ErrNotFound))
 		switch {
 		case err == nil:
@@ -105,13 +123,32 @@ func (c *Client) waitForRequest(ctx context.Context, ledger label.LedgerID, id r
 	}
 }
 
+// findHeaderOfRetiredOrder returns nil unless ledger has a part of order id, and its destination is retired. The
+// sources, which had all its items, may be retired too. The issuers then decide the order, and the header names them.
+func (c *Client) findHeaderOfRetiredOrder(ctx context.Context, ledger label.LedgerID, id receipt.OrderID) *Request {
+	var order receipt.PartialOrder
+	err := c.Query(ctx, ledger, api.QueryPartialOrder, id[:], func(answer []byte) error {
+		if _, err := order.DecodeAt(answer, 0); err != nil {
+			return err
+		}
+		if computedID, err := order.ComputeID(c.Network()); err != nil || computedID != id || order.Validate(c.keyring.LedgerCount()) != nil {
+			return fmt.Errorf("%w: a replica returned no valid part of order %v", ErrNotFound, id)
+		}
+		return nil
+	})
+	if err != nil || !c.keyring.RetiredLedgers().Contains(order.Header.Destination) {
+		return nil
+	}
+	return &Request{Request: message.Request{Kind: message.RequestOrder, Order: receipt.Order{Header: order.Header}}, ID: id, isHeaderOnly: true}
+}
+
 // pollDecision watches id at ledger for up to requestPollInterval. It returns
 // ErrNotFound as soon as the ledger can no longer get a record of id.
 func (c *Client) pollDecision(ctx context.Context, ledger label.LedgerID, id receipt.OrderID) (isDecided bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestPollInterval)
 	defer cancel()
 	outcome, err := waitForResult(func(done func(Outcome, error)) {
-		c.startOperation(newWatchOperation(ctx, id, done), label.Set{}, ledger)
+		c.startWatch(newWatchOperation(ctx, id, ledger, done), label.Set{})
 	})
 	if err != nil {
 		return false, err

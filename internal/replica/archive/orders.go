@@ -37,6 +37,21 @@ type SearchResult struct {
 
 // SearchDecision finds the decision on id.
 func SearchDecision(store Store, id receipt.OrderID) (SearchResult, error) {
+	return searchEvents(store, id, rankDecision)
+}
+
+// SearchRegistration finds this issuer's Registered event for id.
+func SearchRegistration(store Store, id receipt.OrderID) (SearchResult, error) {
+	return searchEvents(store, id, func(event []byte, id receipt.OrderID) int {
+		if message.EventKind(event[0]) == message.EventRegistered && wire.PeekOrderID(event) == id {
+			return 1
+		}
+		return 0
+	})
+}
+
+// searchEvents finds the block with the event of the highest positive rank.
+func searchEvents(store Store, id receipt.OrderID, rankEvent func([]byte, receipt.OrderID) int) (SearchResult, error) {
 	// Pruning shrinks the archive during the search, and recovery extends it.
 	wasCovered, firstHeightBefore := CoversSince(store, getEarliestDecisionTime(id))
 	heights, err := findOrderHeights(store, id)
@@ -51,7 +66,7 @@ func SearchDecision(store Store, id receipt.OrderID) (SearchResult, error) {
 			return SearchResult{}, err
 		}
 		for _, event := range events.List {
-			rank := rankDecision(event, id)
+			rank := rankEvent(event, id)
 			if rank > highestRank {
 				highestRank, result.Events = rank, events
 			}
@@ -144,17 +159,51 @@ func findRequestInBlock(store Store, height uint64, network receipt.NetworkID, i
 			return bytes.Clone(encoded), true, nil
 		}
 	}
+	order, err := findDeliveredOrder(&payload, network, id)
+	if order == nil || !order.IsComplete() {
+		return nil, false, err
+	}
+	request = message.Request{Kind: message.RequestOrder, Order: order.Order}
+	return request.AppendTo(nil), false, nil
+}
+
+// FindPartialOrder returns the encoded part of order id that a message has delivered, or nil if the archive lacks one.
+func FindPartialOrder(store Store, network receipt.NetworkID, id receipt.OrderID) ([]byte, error) {
+	heights, err := findOrderHeights(store, id)
+	for _, height := range heights {
+		payload, err := ReadPayload(store, height)
+		if err != nil {
+			return nil, err
+		}
+		order, err := findDeliveredOrder(&payload, network, id)
+		if order != nil {
+			return order.AppendTo(nil), nil
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return nil, err
+}
+
+// findDeliveredOrder prefers the complete order. It returns nil if no message of payload has a part of it.
+func findDeliveredOrder(payload *blockdata.Payload, network receipt.NetworkID, id receipt.OrderID) (found *receipt.PartialOrder, _ error) {
 	deliveries, err := payload.ParseDeliveries()
 	for _, delivery := range deliveries {
 		for _, batch := range delivery.Batches {
 			for _, encoded := range batch.Messages {
 				received, err := message.ParseMessage(encoded)
-				if order := &received.Order.Order; err == nil && len(order.Items) > 0 && order.ComputeID(network) == id {
-					request = message.Request{Kind: message.RequestOrder, Order: *order}
-					return request.AppendTo(nil), false, nil
+				if err != nil || len(received.Order.Items) == 0 || received.Order.Header.Deadline != id.Deadline() {
+					continue
+				}
+				if receivedID, err := received.Order.ComputeID(network); err == nil && receivedID == id {
+					found = new(received.Order)
+					if found.IsComplete() {
+						return found, nil
+					}
 				}
 			}
 		}
 	}
-	return nil, false, err
+	return found, err
 }
