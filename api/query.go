@@ -57,6 +57,9 @@ type HistoryQuery struct {
 	ReceiptIDs []receipt.ID `json:"receipt_ids,omitempty"`
 	Warrant    string       `json:"warrant,omitempty"`
 	FromHeight uint64       `json:"from_height"`
+	// WarrantDigitKeys selects the issuances of non-ASCII warrant numbers by a hash of their digits and quantity.
+	// It has at most MaxHistoryReceipts values.
+	WarrantDigitKeys []uint64 `json:"warrant_digit_keys,omitempty"`
 	// MinHeight makes a replica with a lower committed height refuse the query.
 	MinHeight uint64 `json:"min_height,omitempty"`
 	// FirstOnly ends the search at the first block with a match.

@@ -36,6 +36,8 @@ type Options struct {
 	// one for each. An input that differs fails the build with ErrPreconditionFailed.
 	FromOwners       []receipt.Address
 	ExpectedVersions []uint64
+	// LiteralNumbers issues warrants without CheckWarrantNumbers.
+	LiteralNumbers bool
 }
 
 func (o *Options) computeDeadline() receipt.Timestamp {
@@ -127,6 +129,7 @@ func (c *Client) BuildIssue(ledger label.LedgerID, warrants []message.Warrant, o
 	}
 	request := c.buildRequest(message.Request{Kind: message.RequestIssue, Ledger: ledger, Warrants: warrants}, options)
 	request.buildError = cmp.Or(request.buildError, numberError)
+	request.hasUncheckedNumbers = !options.LiteralNumbers && slices.ContainsFunc(warrants, dependsOnEncoding)
 	return request
 }
 

@@ -37,6 +37,8 @@ type Request struct {
 	priorDeciderHeight, priorSourceHeight uint64
 	// buildError is the error of a Build method that returns none.
 	buildError error
+	// hasUncheckedNumbers makes Submit call CheckWarrantNumbers first.
+	hasUncheckedNumbers bool
 	// operatorKey is the second signer of a redemption. Nil means unknown.
 	operatorKey *receipt.PublicKey
 }

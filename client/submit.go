@@ -25,6 +25,10 @@ func (c *Client) SubmitAsync(ctx context.Context, request *Request, done func(Ou
 		done(Outcome{OrderID: request.ID}, fmt.Errorf("%w: %w", ErrInvalidRequest, err))
 		return
 	}
+	if request.hasUncheckedNumbers {
+		c.submitAfterNumberCheck(ctx, request, done)
+		return
+	}
 	op := newOperation(ctx, request, done)
 	op.Encoded = request.AppendTo(op.expectedOutputs[len(op.expectedOutputs):])
 	if len(op.Encoded) > message.MaxRequestSize && !request.Kind.HasPayload() {

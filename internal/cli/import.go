@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -52,7 +53,7 @@ func newImportCommand(env *environment) *cobra.Command {
 	flags.StringVar(&c.decimal, "decimal", "", "the decimal mark, point or comma, if the quantities do not determine it")
 	flags.StringVar(&c.options.Encoding, "encoding", "utf-8", "the encoding of a file without a byte-order mark")
 	flags.BoolVar(&c.options.RoundDown, "round-down", false, "round quantities down to whole milligrams")
-	flags.BoolVar(&c.options.LiteralNumbers, "literal-numbers", false, "accept warrant numbers that look like formatted numbers or dates")
+	flags.BoolVar(&c.options.LiteralNumbers, "literal-numbers", false, "accept warrant numbers that look like formatted numbers or dates, or like issued ones in a wrong encoding")
 	flags.BoolVar(&c.skipComparison, "skip-comparison", false, "do not compare already issued rows with the issued warrants")
 	flags.BoolVar(&c.dryRun, "dry-run", false, "check the file and print its warrants, but issue nothing")
 	flags.DurationVar(&c.timeout, "timeout", defaultOrderTimeout, "how long to wait for each batch of warrants")
@@ -80,6 +81,9 @@ func (c *importCommand) importFile(ctx context.Context, path string) error {
 	c.options.DecimalMark, c.options.ResolveOwner = mark, s.parseOwner
 	c.options.ListOwnerNames = s.wallet.ListOwnerNames
 	file, err := c.parseFile(path)
+	if err == nil && !c.options.LiteralNumbers {
+		err = c.checkNumbers(ctx, s, ledger, file.Warrants)
+	}
 	if err != nil {
 		return fmt.Errorf("nothing was issued: %w", err)
 	}
@@ -99,6 +103,23 @@ func (c *importCommand) importFile(ctx context.Context, path string) error {
 		fmt.Fprintf(output, "Issued: %d\nAlready issued, and left unchanged: %d\n", result.Issued, result.AlreadyIssued)
 		writeImportTotals(output, totals)
 	})
+}
+
+// checkNumbers gives each part of warrants the timeout of a batch.
+func (c *importCommand) checkNumbers(ctx context.Context, s *session, ledger label.LedgerID, warrants []message.Warrant) error {
+	listedNumbers := client.WarrantList{}
+	for index := range warrants {
+		listedNumbers.Add(warrants[index].Number)
+	}
+	for part := range slices.Chunk(warrants, message.MaxWarrants) {
+		partContext, cancel := context.WithTimeout(ctx, c.timeout)
+		err := s.wallet.CheckWarrantNumbers(partContext, ledger, part, listedNumbers)
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 type importResult struct {

@@ -94,6 +94,7 @@ func newIssueCommand(env *environment) *cobra.Command {
 	flags.StringVar(&issue.Kind, "kind", "", "commodity and grade, such as copper/A")
 	flags.StringVar(&issue.Quantity, "quantity", "", "mass with a unit, such as 25t or 12.5kg")
 	flags.StringVar(&issue.Warrant, "warrant", "", "warrant number; a ledger issues each one once")
+	flags.BoolVar(&issue.LiteralNumbers, "literal-numbers", false, "accept a warrant number that differs from an issued one only in non-ASCII characters")
 	flags.Func("attribute", "`name=value` that describes the warrant (repeatable)", func(text string) error {
 		name, value, found := strings.Cut(text, "=")
 		if _, isRepeated := issue.Attributes[name]; !found || isRepeated {

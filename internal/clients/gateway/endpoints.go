@@ -27,7 +27,7 @@ type endpoint struct {
 
 func (g *gateway) listEndpoints() map[string]endpoint {
 	return map[string]endpoint{
-		"POST /v1/issue":    {g.submitOperation(func() wallet.Operation { return new(wallet.Issue) }), mayWrite, ""},
+		"POST /v1/issue":    {g.issueWarrant, mayWrite, "literal_numbers"},
 		"POST /v1/transfer": {g.submitOperation(func() wallet.Operation { return new(wallet.Transfer) }), mayWrite, ""},
 		"POST /v1/merge":    {g.submitOperation(func() wallet.Operation { return new(wallet.Merge) }), mayWrite, ""},
 		"POST /v1/split":    {g.submitOperation(func() wallet.Operation { return new(wallet.Split) }), mayWrite, ""},

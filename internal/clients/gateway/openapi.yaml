@@ -14,7 +14,10 @@ paths:
     post:
       operationId: issue
       summary: Issue a receipt for a warrant. Needs the key of the ledger's operator.
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Timeout"}]
+      parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {name: literal_numbers, in: query, description: Accepts a warrant number that differs from an issued one only in non-ASCII characters., schema: {type: boolean, default: false}}
+        - {$ref: "#/components/parameters/Timeout"}
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Issue"}}}}
       responses:
         "200": {$ref: "#/components/responses/Saved"}
@@ -96,7 +99,7 @@ paths:
       parameters:
         - {name: encoding, in: query, description: Applies to a file without a byte-order mark., schema: {type: string, default: utf-8}}
         - {name: decimal, in: query, description: "The decimal mark of a CSV file, if its quantities do not determine it.", schema: {enum: [point, comma]}}
-        - {name: literal_numbers, in: query, description: Accepts a CSV file's ids and warrant numbers that look like formatted numbers or dates., schema: {type: boolean, default: false}}
+        - {name: literal_numbers, in: query, description: "Accepts a CSV file's ids and warrant numbers that look like formatted numbers or dates, and in any file the warrant numbers that /v1/issue accepts with it.", schema: {type: boolean, default: false}}
         - {$ref: "#/components/parameters/Timeout"}
       requestBody:
         required: true

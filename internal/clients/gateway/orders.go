@@ -46,6 +46,14 @@ func (g *gateway) submitOperation(newOperation func() wallet.Operation) handler 
 	}
 }
 
+func (g *gateway) issueWarrant(request *http.Request) (any, error) {
+	isLiteral, err := parseBoolean(request, "literal_numbers")
+	if err != nil {
+		return nil, err
+	}
+	return g.submitOperation(func() wallet.Operation { return &wallet.Issue{LiteralNumbers: isLiteral} })(request)
+}
+
 func (c *call) buildRoutableRequest(ctx context.Context, operation wallet.Operation) (*client.Request, error) {
 	signed, err := operation.BuildRequest(ctx, c.wallet)
 	if err != nil {

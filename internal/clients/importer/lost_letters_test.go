@@ -3,7 +3,7 @@ package importer
 import "testing"
 
 func TestWarrantNumbersWithLostLettersAreRefused(t *testing.T) {
-	for _, number := range []string{"GDA?SK-17", "??-0042", "MALMÃ–-3"} {
+	for _, number := range []string{"GDA?SK-17", "??-0042"} {
 		requireRefusal(t, buildFile(columnWarrant, number), "wrong encoding")
 		if _, err := parseText(buildFile(columnWarrant, number), Options{LiteralNumbers: true}); err != nil {
 			t.Errorf("%q is refused with LiteralNumbers: %v", number, err)

@@ -46,7 +46,7 @@ type Options struct {
 	DecimalMark byte
 	// RoundDown accepts quantities that are not whole milligrams.
 	RoundDown bool
-	// LiteralNumbers accepts warrant numbers that look as if a spreadsheet had formatted them.
+	// LiteralNumbers accepts warrant numbers that look as if a spreadsheet had formatted them, or as if an encoding had changed them.
 	LiteralNumbers bool
 	// ResolveOwner converts a cell of the owner column.
 	ResolveOwner func(text string) (receipt.PublicKey, error)

@@ -5,9 +5,6 @@ import (
 	"regexp"
 	"strings"
 	"unicode"
-	"unicode/utf8"
-
-	"golang.org/x/text/encoding/charmap"
 
 	"github.com/tevora-clearing/tessera/internal/common/identifier"
 )
@@ -40,8 +37,6 @@ var (
 	timeSuffixPattern = regexp.MustCompile(`[ T]` + timePattern + `(:\d\d([.,]\d+)?)?( ?[+-]\d\d|[\pL. ]*([+-]\d\d:?\d\d)?)$`)
 	// A spreadsheet keeps 15 digits of a number. It has not rounded a column that has an exact longer one.
 	roundedNumberPattern, exactNumberPattern = compileAlternatives(`[1-9]\d{14}0+`), compileAlternatives(`[1-9]\d{14}0*[1-9]\d*`)
-	// nordicDashPattern matches intact text that is also a rare letter's misdecoded UTF-8.
-	nordicDashPattern = regexp.MustCompile(`[ÄÅØ][–—]`)
 	// placeholderPattern matches text that may be a grade, but is no identifier.
 	placeholderPattern = compileAlternatives(`n/a`, `none`, `true`, `false`, `[^\pL\pN]*`)
 )
@@ -54,16 +49,6 @@ func hasDateFormat(cell string) bool {
 	date := timeSuffixPattern.ReplaceAllString(cell, "")
 	// No locale writes months in upper case, whereas codes such as MAG-12 usually are.
 	return dateFormatPattern.MatchString(date) || strings.ContainsFunc(date, unicode.IsLower) && namedMonthPattern.MatchString(date)
-}
-
-// isMisdecodedUTF8 reports whether cell is UTF-8 that was decoded as Windows-1252, such as "Ã–" for "Ö".
-func isMisdecodedUTF8(cell string) bool {
-	// These are the first bytes of Latin, Greek, Cyrillic, Hebrew, Arabic and Asian letters, and of dashes. Without them, "Ö–" would match.
-	if !strings.ContainsAny(nordicDashPattern.ReplaceAllString(cell, ""), "ÂÃÄÅÎÏÐÑ×ØÙàáâãäåæçèéêëìí") {
-		return false
-	}
-	original, err := charmap.Windows1252.NewEncoder().String(cell)
-	return err == nil && utf8.ValidString(original)
 }
 
 // CheckIdentifier rejects a warrant number or trade ID that a spreadsheet has probably rewritten, which
@@ -86,7 +71,7 @@ func (t *Table) CheckIdentifier(column, cell string, isLiteral bool, literalOpti
 		problem = "may have been rounded to 15 digits; format the column as text and enter it again"
 	case placeholderPattern.MatchString(cleaned):
 		problem = "is a placeholder; enter the number"
-	case strings.Contains(cell, "?") || isMisdecodedUTF8(cell):
+	case strings.Contains(cell, "?"):
 		problem = `may have lost letters to a wrong encoding; enter it again and save the sheet as "CSV UTF-8"`
 	default:
 		return nil

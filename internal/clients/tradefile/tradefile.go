@@ -36,7 +36,7 @@ type Options struct {
 	Encoding string
 	// DecimalMark is '.' or ',', and applies to CSV. With 0, the file's quantities must determine it.
 	DecimalMark byte
-	// LiteralNumbers accepts IDs and warrant numbers that look as if a spreadsheet had formatted them.
+	// LiteralNumbers accepts IDs and warrant numbers that look as if a spreadsheet had formatted them, or as if an encoding had changed them.
 	LiteralNumbers bool
 }
 
@@ -52,6 +52,13 @@ func Parse(input io.Reader, options Options) ([]*Trade, error) {
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", client.ErrInvalidFile, err)
+	}
+	listedNumbers := client.WarrantList{}
+	for _, trade := range trades {
+		if issue, isIssue := trade.Operation.(*wallet.Issue); isIssue {
+			listedNumbers.Add(issue.Warrant)
+			issue.LiteralNumbers, issue.ListedNumbers = options.LiteralNumbers, listedNumbers
+		}
 	}
 	return trades, nil
 }

@@ -36,10 +36,13 @@ type Issue struct {
 	Quantity   string            `json:"quantity"`
 	Warrant    string            `json:"warrant"`
 	Attributes map[string]string `json:"attributes"`
+	// LiteralNumbers omits client.CheckWarrantNumbers, and ListedNumbers is its parameter. Neither is part of a fingerprint.
+	LiteralNumbers bool               `json:"-"`
+	ListedNumbers  client.WarrantList `json:"-"`
 }
 
 // BuildRequest implements Operation.
-func (i *Issue) BuildRequest(_ context.Context, w *Wallet) (*client.Request, error) {
+func (i *Issue) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
 	options, err := i.parseOptions()
 	if err != nil {
 		return nil, err
@@ -57,7 +60,13 @@ func (i *Issue) BuildRequest(_ context.Context, w *Wallet) (*client.Request, err
 		return nil, err
 	}
 	warrant.Owner = owner
-	return w.signAsOperator(w.Client.BuildIssue(ledger, []message.Warrant{warrant}, options))
+	// Submit would check too late: a gateway binds the request to an idempotency key first, and sends it again on a retry.
+	options.LiteralNumbers = true
+	request, err := w.signAsOperator(w.Client.BuildIssue(ledger, []message.Warrant{warrant}, options))
+	if err == nil && !i.LiteralNumbers {
+		err = w.CheckWarrantNumbers(ctx, ledger, request.Warrants, i.ListedNumbers)
+	}
+	return request, err
 }
 
 // parseWarrant returns the warrant without its owner.

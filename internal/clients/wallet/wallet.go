@@ -5,6 +5,7 @@ package wallet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -65,8 +66,18 @@ func (w *Wallet) ParseLedger(name LedgerName) (label.LedgerID, error) {
 }
 
 // IssueWarrants submits one request for warrants, signed as the operator of ledger.
+// The caller runs CheckWarrantNumbers for its whole list first.
 func (w *Wallet) IssueWarrants(ctx context.Context, ledger label.LedgerID, warrants []message.Warrant) (client.Outcome, error) {
-	return w.submitAsOperator(ctx, w.Client.BuildIssue(ledger, warrants, client.Options{}))
+	return w.submitAsOperator(ctx, w.Client.BuildIssue(ledger, warrants, client.Options{LiteralNumbers: true}))
+}
+
+// CheckWarrantNumbers adds the user's options to the errors of client.CheckWarrantNumbers that a retry does not resolve.
+func (w *Wallet) CheckWarrantNumbers(ctx context.Context, ledger label.LedgerID, warrants []message.Warrant, list client.WarrantList) error {
+	err := w.Client.CheckWarrantNumbers(ctx, ledger, warrants, list)
+	if errors.Is(err, client.ErrMisdecodedWarrant) || errors.Is(err, client.ErrPermissionDenied) {
+		return fmt.Errorf("%w\nuse the numbers of the original list; if the warrants are new, pass --literal-numbers, or literal_numbers=true to a gateway", err)
+	}
+	return err
 }
 
 // AcceptWarrantGaps submits the request of client.BuildAcceptWarrantGaps, signed as the operator of ledger.

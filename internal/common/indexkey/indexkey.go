@@ -4,7 +4,9 @@ package indexkey
 
 import (
 	"encoding/binary"
+	"fmt"
 
+	"github.com/tevora-clearing/tessera/internal/common/identifier"
 	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -39,6 +41,21 @@ func ForWarrant(number string) uint64 {
 
 // ForWarrantHash is ForWarrant for a result of HashWarrantNumber.
 func ForWarrantHash(hash receipt.Digest) uint64 { return binary.BigEndian.Uint64(hash[:]) }
+
+// ForWarrantDigits returns the archive index key that the issuances of a non-ASCII number and of all its misdecoded forms share.
+func ForWarrantDigits(number string, quantity uint64) uint64 {
+	return ForWarrant(fmt.Sprintf("\x00%d\x00%s", quantity, identifier.ExtractDigits(number)))
+}
+
+// AppendWarrantDigitKeys appends ForWarrantDigits for each non-ASCII number that event issued.
+func AppendWarrantDigitKeys(keys []uint64, event *message.Event) []uint64 {
+	for index, warrant := range event.Warrants {
+		if identifier.DependsOnEncoding(warrant.Number) {
+			keys = append(keys, ForWarrantDigits(warrant.Number, event.Receipts[index].State.Backing.Total()))
+		}
+	}
+	return keys
+}
 
 // ForOwner returns the archive index key of an owner, from at least the first 8 bytes of its public key.
 func ForOwner(prefix []byte) uint64 { return binary.BigEndian.Uint64(prefix) }
@@ -84,7 +101,8 @@ func AppendStatementKeys(keys []uint64, statement *transition.Statement) []uint6
 	return keys
 }
 
-// AppendEventOwnerKeys appends the keys of the owners that event names.
+// AppendEventOwnerKeys appends the keys of the owners that event names, and the keys of AppendWarrantDigitKeys,
+// which are not among the keys of the execution either.
 func AppendEventOwnerKeys(keys []uint64, event *message.Event) []uint64 {
 	if event.Kind == message.EventReadResult { // Anyone can cause one, and no feed has it.
 		return keys
@@ -95,7 +113,7 @@ func AppendEventOwnerKeys(keys []uint64, event *message.Event) []uint64 {
 	for index := range event.Inputs {
 		keys = append(keys, ForOwner(event.Inputs[index].OwnerPrefix[:]))
 	}
-	return keys
+	return AppendWarrantDigitKeys(keys, event)
 }
 
 // AppendRequestOwnerKeys appends the keys of the owners of request's inputs, which a source's events do not name.

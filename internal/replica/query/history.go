@@ -21,12 +21,15 @@ const maxPageEvents = 512
 func (s *Service) handleHistory(q request, parameters api.HistoryQuery) (response, error) {
 	// Unlike a receipt ID, a warrant number can be guessed.
 	required := roleAny
-	if parameters.Warrant != "" {
+	if parameters.Warrant != "" || len(parameters.WarrantDigitKeys) > 0 {
 		required = roleOperator
 	}
 	err := cmp.Or(s.checkRole(q, required), s.checkHeight(parameters.MinHeight), checkHistoryReceiptCount(parameters.ReceiptIDs))
 	if err != nil {
 		return response{}, err
+	}
+	if count := len(parameters.WarrantDigitKeys); count > api.MaxHistoryReceipts {
+		return response{}, newError(api.ErrorCode_INVALID, "warrant_digit_keys has %d keys, limit is %d", count, api.MaxHistoryReceipts)
 	}
 	showsOrderIDs := q.client.CanSeeLedger(s.loop.ID().Ledger)
 	var warrantKeys []uint64
@@ -81,7 +84,7 @@ func newEventsResponse(search func(*api.EventsResult) error) response {
 func searchHistory(store archive.Store, parameters *api.HistoryQuery, warrantKeys []uint64, showsOrderIDs bool, result *api.EventsResult) error {
 	firstHeight, _ := store.FirstHeight()
 	warrantNumber := message.ComputeWarrantSkeleton(parameters.Warrant)
-	heights, isSelected, err := findReceiptHeights(store, parameters.ReceiptIDs, warrantKeys)
+	heights, isSelected, err := findReceiptHeights(store, parameters.ReceiptIDs, slices.Concat(warrantKeys, parameters.WarrantDigitKeys))
 	if err != nil {
 		return err
 	}
@@ -92,6 +95,7 @@ func searchHistory(store archive.Store, parameters *api.HistoryQuery, warrantKey
 		return slices.ContainsFunc(part.Receipts, func(view message.ReceiptView) bool { return isSelected[view.State.ID] }) ||
 			slices.ContainsFunc(part.Inputs, func(input message.SettledInput) bool { return isSelected[input.ID] }) ||
 			len(part.Versions) > 0 && isSelected[part.Versions[0].ID] ||
+			slices.ContainsFunc(indexkey.AppendWarrantDigitKeys(nil, part), func(key uint64) bool { return slices.Contains(parameters.WarrantDigitKeys, key) }) ||
 			len(warrantKeys) > 0 && len(part.Warrants) > 0 && message.ComputeWarrantSkeleton(part.Warrants[0].Number) == warrantNumber
 	}
 	for _, height := range heights {

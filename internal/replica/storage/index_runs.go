@@ -17,7 +17,7 @@ const (
 	runSuffix = ".postings"
 	// runNameFormat holds a whole description, so that Open reads no run. Increase the version
 	// when the encoding or the keys of stored blocks change: other files are removed and rebuilt.
-	runNameFormat = "%020d_%d_%d_%d_v1" + runSuffix
+	runNameFormat = "%020d_%d_%d_%d_v2" + runSuffix
 	// A run is written once it has this many postings or blocks. They bound its
 	// memory, and the blocks to read again after a restart.
 	maxBufferPostings   = 1 << 18

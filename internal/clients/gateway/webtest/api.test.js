@@ -56,8 +56,8 @@ async function fetchAllPages(operationId, field, parameters) {
 }
 
 /** @param {string} file */
-function postBatch(file) {
-  return fetch(`${network.url}/v1/batch`, { method: "POST", body: file, headers: { Authorization: `Bearer ${network.token}` } });
+function postBatch(file, query = "") {
+  return fetch(`${network.url}/v1/batch${query}`, { method: "POST", body: file, headers: { Authorization: `Bearer ${network.token}` } });
 }
 
 /** Returns the results in file order, and the summary. @param {string} file */
@@ -146,6 +146,22 @@ test("holdings pages include a receipt that moves between them", async () => {
   await callApi("transfer", { body: { receipts: [ids[1]], to_ledger: 0 } });
   const second = await callApi("listHoldings", { parameters: { owner, cursor: first.next_cursor } });
   assert.deepEqual([...first.receipts, ...second.receipts].map((receipt) => receipt.id).sort(), ids.sort());
+});
+
+test("a trade file issues non-ASCII warrants once, also after it was read in a wrong encoding", async () => {
+  const owner = await createOwner();
+  const numbers = Array.from({ length: 600 }, (_, index) => `${["上海", "哈尔滨"][index % 2]}-${Math.floor(index / 2)}`);
+  /** @param {string[]} warrants */
+  const formatFile = (warrants) =>
+    warrants
+      .map((warrant) => JSON.stringify({ id: randomUUID(), op: "issue", ledger: 0, owner, kind: "tin/A", quantity: "5t", warrant }))
+      .join("\n");
+  assert.equal((await settleBatch(formatFile(numbers))).summary.SAVED, numbers.length);
+  const misdecoded = formatFile(numbers.slice(0, 4).map((number) => new TextDecoder("koi8-r").decode(Buffer.from(number))));
+  const { summary, results } = await settleBatch(misdecoded);
+  assert.equal(summary.ERROR, 4);
+  assert.match(results[0].error.message, /wrong encoding[^$]*literal_numbers=true/);
+  assert.match(await (await postBatch(misdecoded, "?literal_numbers=true")).text(), /"SAVED":4/);
 });
 
 test("the event feed resumes across a gateway restart and has only its owner's events", async () => {
