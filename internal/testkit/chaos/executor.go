@@ -61,10 +61,17 @@ func (e *executor) runFault(ctx context.Context, fault Fault) error {
 	if fault.Kind == DishonestLedger {
 		return e.runLie(ctx, fault, affected.Members())
 	}
-	if fault.Kind.losesData() {
-		defer e.lockLedgers(affected)()
+	unlockLedgers := func() {}
+	if fault.Kind.losesData() || fault.Kind == LyingReplica { // A replica on a stale disk counts as the ledger's one liar until it has recovered.
+		unlockLedgers = sync.OnceFunc(e.lockLedgers(affected))
+	}
+	defer unlockLedgers()
+	end := e.start.Add(fault.At.Duration + fault.Duration.Duration)
+	if time.Until(end) < fault.Duration.Duration/2 {
+		// A late fault would otherwise be recorded with little or no effect. It keeps the lock, since it may overlap the next one.
+		end = time.Now().Add(fault.Duration.Duration)
 	} else if fault.Kind == LyingReplica {
-		e.lockLedgers(affected)() // A replica on a stale disk counts as the ledger's one liar until it has recovered.
+		unlockLedgers()
 	}
 	if fault.Peers != "" {
 		affected = affected.Union(collectLedgers(resolved.peers))
@@ -75,7 +82,7 @@ func (e *executor) runFault(ctx context.Context, fault Fault) error {
 	if err := e.cluster.beginFault(resolved); err != nil {
 		return err
 	}
-	if err := sleepUntil(ctx, e.start.Add(fault.At.Duration+fault.Duration.Duration)); err != nil {
+	if err := sleepUntil(ctx, end); err != nil {
 		return err
 	}
 	record.End = receipt.NewTimestamp(time.Now())

@@ -2,17 +2,19 @@ package chaos
 
 import (
 	"errors"
+	"io"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/benchmark/calllog"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 )
 
 func TestFaultWithoutEffectIsRefused(t *testing.T) {
 	network, err := devnet.Create(t.TempDir(), devnet.Options{LedgerCount: 2})
 	expectNoError(t, err)
-	network.Executable = "/bin/true"
+	network.Executable = "true"
 	for cause, fault := range map[string]Fault{
 		`fault is "crash"`:              {Kind: "crash", Target: "0"},
 		"need a positive delay":         {Kind: SlowDisk, Target: "0"},
@@ -24,6 +26,19 @@ func TestFaultWithoutEffectIsRefused(t *testing.T) {
 		if !errors.Is(err, ErrInvalidSchedule) || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%v: error is %v, expected %q", fault, err, cause)
 		}
+	}
+}
+
+func TestLateFaultKeepsItsDuration(t *testing.T) {
+	const duration = 300 * time.Millisecond
+	network, err := devnet.Create(t.TempDir(), devnet.Options{LedgerCount: 1})
+	expectNoError(t, err)
+	network.Executable, network.ReplicaArguments = "true", []string{replicaCommandName}
+	late := executor{cluster: AttachCluster(network), history: calllog.NewWriter(io.Discard), progress: io.Discard, start: time.Now().Add(-time.Minute)}
+	start := time.Now()
+	expectNoError(t, late.runFault(t.Context(), Fault{Kind: LyingReplica, Target: "0/1", Behavior: "all", Duration: Duration{duration}}))
+	if elapsed := time.Since(start); elapsed < duration {
+		t.Errorf("the fault lasted %v, expected at least %v", elapsed, duration)
 	}
 }
 
