@@ -17,7 +17,7 @@ type application struct{ *Replica }
 
 func (a application) Send(to uint8, frame []byte) { a.loop.SendToPeer(to, frame) }
 
-func (a application) RunParallel(first, second func()) { a.loop.RunTasks(first, second) }
+func (a application) StartTask(task *eventloop.Task) { a.loop.StartTask(task) }
 
 func (a application) RunInBackground(work, done func()) { a.loop.RunInBackground(work, done) }
 

@@ -46,6 +46,12 @@ func (r *Replica) advanceRepair() clock.Instant {
 	return r.repair.FetchMissing()
 }
 
+// prepareSnapshotInstall takes the log and the tables from consensus.
+func (r *Replica) prepareSnapshotInstall() {
+	r.core.FinishStages()
+	r.core.RevertExecution()
+}
+
 // adoptSnapshot continues from a snapshot of the peers, which has replaced the state.
 func (r *Replica) adoptSnapshot() {
 	r.adoptState()

@@ -222,6 +222,9 @@ func (r *Replica) advanceStorage() clock.Instant {
 		r.loop.RunInBackground(work, func() {})
 	}
 	if r.loop.Now() >= r.idleSyncAt {
+		if r.core.HasBusyStage() {
+			return clock.Never // The end of its task causes the next Advance.
+		}
 		r.idleSyncAt = clock.Never
 		r.loop.Halt(r.store.SyncIdle())
 	}

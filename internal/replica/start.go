@@ -57,7 +57,7 @@ func New(config Config, host Host, store Store, now clock.Reading) (*Replica, er
 	})
 	r.loader = statesync.NewLoader(r.loop, statesync.LoaderConfig{
 		Target: r.engine, Store: store, Snapshotter: r.snapshotter, Keyring: config.Keyring, Verifier: config.Verifier, Signer: config.Signer,
-		BeforeInstall: func() { r.core.RevertExecution() }, AfterInstall: r.adoptSnapshot,
+		BeforeInstall: r.prepareSnapshotInstall, AfterInstall: r.adoptSnapshot,
 		FrameKind: FrameSnapshot, MaxLagBlocks: options.Snapshot.MaxLagBlocks,
 	})
 	r.diskGuard = diskguard.New(r.loop, r.checkStorage, FrameStorageShortage)

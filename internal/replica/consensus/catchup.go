@@ -39,7 +39,7 @@ func (c *Core) NeedsSnapshot() bool {
 func (c *Core) IsCatchingUp() bool { return c.fetch.hasProgressed }
 
 // InstallSnapshot continues from certified, which the caller has verified and
-// which must be above the committed height. The caller calls RevertExecution,
+// which must be above the committed height. The caller calls FinishStages and RevertExecution,
 // replaces the Application's state, makes it durable and then calls this.
 func (c *Core) InstallSnapshot(now clock.Reading, certified proof.CertifiedHeader) {
 	c.timers.advance(now)

@@ -3,6 +3,7 @@ package consensus
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,7 +33,9 @@ type node struct {
 	core        *Core // nil while stopped
 	clockOffset time.Duration
 	isLiar      bool
-	err         error
+	// holdsStageTasks keeps runFor from ending the tasks of the node.
+	holdsStageTasks bool
+	err             error
 }
 
 // cluster runs the Cores of one ledger and checks agreement and signatures.
@@ -145,6 +148,24 @@ func (n *node) tick() {
 	}
 }
 
+// endStageTask ends the started task at index, unless the node is stopped.
+func (n *node) endStageTask(index int) {
+	task := n.application.stageTasks[index]
+	n.application.stageTasks = slices.Delete(n.application.stageTasks, index, index+1)
+	if n.core != nil {
+		task.Wait()
+		n.tick()
+	}
+}
+
+func (c *cluster) endStageTasks() {
+	for _, n := range c.nodes {
+		for !n.holdsStageTasks && len(n.application.stageTasks) > 0 {
+			n.endStageTask(0)
+		}
+	}
+}
+
 func (n *node) Send(to uint8, frame []byte) {
 	message, err := ParseMessage(frame[1:])
 	if err != nil {
@@ -172,6 +193,7 @@ func (n *node) checkSignature(message Message) {
 		signed = message.RoundSignature
 	case *Vote:
 		signed = message.RoundSignature
+		n.checkVoteIsDurable(signed)
 	case *Proposal:
 		signed = RoundSignature{message.View, message.Block.Height, newReplicaSigner(n.index).Sign(message.Block.Hash())}
 	default:
@@ -182,6 +204,15 @@ func (n *node) checkSignature(message Message) {
 		n.cluster.t.Fatalf("replica %d signed two %T messages in view %d at height %d", n.index, message, signed.View, signed.Height)
 	}
 	n.cluster.signatures[position] = signed.Signature
+}
+
+// checkVoteIsDurable fails unless the synced log and the mark have the lock of vote.
+func (n *node) checkVoteIsDurable(vote RoundSignature) {
+	disk, err := ReadDisk(&memoryLog{records: n.log.records[:n.log.syncedCount]}, vote.Height-1)
+	mark, _ := ReadMark(&n.marks)
+	if err != nil || disk.Lock == nil || disk.Lock.View() != vote.View || mark.VotedHeight() != vote.Height || mark.LockRank != vote.View+1 {
+		n.cluster.t.Fatalf("replica %d voted in view %d at height %d with synced lock %v and mark %v: %v", n.index, vote.View, vote.Height, disk.Lock, mark, err)
+	}
 }
 
 func (e envelope) deliver() {
@@ -204,6 +235,7 @@ func (c *cluster) advanceTime(step time.Duration) {
 func (c *cluster) runFor(duration time.Duration, isBlocked func(envelope) bool) {
 	const step, maxMessagesPerStep = 50 * time.Millisecond, 100_000
 	for ; ; duration -= step {
+		c.endStageTasks()
 		for messageCount := 0; len(c.queue) > 0; messageCount++ {
 			if messageCount > maxMessagesPerStep {
 				c.t.Fatalf("more than %d messages without a timer, the last is %T", maxMessagesPerStep, c.queue[0].message)
@@ -213,6 +245,7 @@ func (c *cluster) runFor(duration time.Duration, isBlocked func(envelope) bool) 
 			if !isBlocked(next) {
 				next.deliver()
 				next.to.tick()
+				c.endStageTasks()
 			}
 		}
 		if duration <= 0 {

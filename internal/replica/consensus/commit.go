@@ -112,7 +112,7 @@ func (c *Core) maybeCommitNextBlock() bool {
 }
 
 func (c *Core) commitCertifiedBlocks() {
-	for hasCommitted := true; hasCommitted; hasCommitted = c.maybeCommitNextBlock() {
+	for hasCommitted := !c.HasBusyStage(); hasCommitted; hasCommitted = c.maybeCommitNextBlock() {
 		if blocks := c.buffer.listCertifiedBlocks(); len(blocks) > 1 {
 			c.application.DecodeAhead(blocks, c.maybeCommitNextBlock)
 		}

@@ -12,13 +12,14 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 	"github.com/tevora-clearing/tessera/signing"
 )
 
 // Log is the durable storage of one replica. Appends copy their arguments and
-// are buffered. After a crash, a prefix of the unsynced appends remains.
+// are buffered. After a crash, a prefix of the unsynced appends remains. One thread at a time writes it.
 type Log interface {
 	// State returns the latest appended state, or nil if the disk is empty,
 	// damaged or restored.
@@ -33,7 +34,7 @@ type Log interface {
 	HighestHeight() uint64
 	// FirstHeight returns the lowest height from which all blocks are stored.
 	FirstHeight() (height uint64, time int64)
-	// ReadBlock and ReadCommit are safe on any thread.
+	// FirstHeight, ReadBlock and ReadCommit are safe on any thread.
 	ReadBlock(height uint64) (block, lock []byte, err error)
 	ReadCommit(height uint64) (certified, events []byte, err error)
 }
@@ -65,8 +66,8 @@ type Application interface {
 	// DecodeAhead calls commitNext once for each of blocks, which are consecutive,
 	// until it returns false. Meanwhile it may decode the later ones for ExecuteBlock.
 	DecodeAhead(blocks []*Block, commitNext func() bool)
-	// RunParallel calls first and second, possibly concurrently, and waits for both.
-	RunParallel(first, second func())
+	// StartTask runs task on another thread. A Tick follows its end.
+	StartTask(task *eventloop.Task)
 	// RunInBackground calls work on any thread, and afterwards done on that of the Core.
 	RunInBackground(work, done func())
 	// RevertBlock undoes the last ExecuteBlock.
@@ -96,8 +97,8 @@ type Options struct {
 	StatusInterval time.Duration
 	// ClockTolerance bounds the distance of a block's time from a follower's clock.
 	ClockTolerance time.Duration
-	// LargeBlockBytes is the payload size from which a sync takes longer than a round
-	// trip. Execution overlaps the longer of the two (journal/speed.md).
+	// LargeBlockBytes is the payload size from which the work on a block runs in stages
+	// beside the Core's thread (journal/replica-stages.md).
 	LargeBlockBytes int
 	// PartialCheckBytes is the payload size from which checking only a part of a block
 	// saves enough CPU time to wait for the third follower.

@@ -3,10 +3,10 @@ package consensus
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 	"github.com/tevora-clearing/tessera/signing"
@@ -38,7 +38,7 @@ type Core struct {
 	committedHash proof.Hash
 	highest       *proof.CertifiedHeader // highest certificate seen; nil at genesis
 	keys          proof.ReplicaKeys      // of the next height
-	// lock and lockedBlock are of the last synced vote above the committed block.
+	// lock and lockedBlock are of the last vote above the committed block. The log stage may still be syncing them.
 	lock        *Lock
 	lockedBlock *Block
 	// executed is the block in Application's open transaction.
@@ -51,6 +51,7 @@ type Core struct {
 	// partialLockHeight is the height of the last partial lock that a leader has sent.
 	partialLockHeight uint64
 
+	stages   [eventloop.StageCount]stage
 	round    round
 	peers    [proof.ReplicaCount]peer
 	buffer   blockBuffer
@@ -204,6 +205,7 @@ func (c *Core) RequestViewChange() {
 // error is final: the Core sends and commits nothing afterwards.
 func (c *Core) Tick(now clock.Reading) error {
 	c.timers.advance(now)
+	c.pollStages()
 	for isChanged := true; isChanged && c.err == nil; {
 		c.commitCertifiedBlocks()
 		c.maybeJoin()
@@ -261,20 +263,6 @@ func (c *Core) halt(err error) {
 	if c.err == nil {
 		c.err = err
 	}
-}
-
-func (c *Core) syncLog() {
-	c.measureWork()
-	c.unsyncedBytes = 0
-	if err := c.log.Sync(); err != nil {
-		c.halt(fmt.Errorf("sync log in view %d at height %d: %w", c.state.View, c.getNextHeight(), err))
-	}
-	c.advanceMark()
-}
-
-func (c *Core) syncState() {
-	c.log.AppendState(c.state.Encode())
-	c.syncLog()
 }
 
 // sendFrame is the only exit of the Core, so no signature follows a failed sync.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -96,6 +97,8 @@ type listApplication struct {
 	onCommit    func(*Block, *proof.CertifiedHeader)
 	// delayTask, unless nil, gets each background task. Otherwise it runs at once.
 	delayTask func(task func())
+	// stageTasks have been started, and the test has not ended them.
+	stageTasks []*eventloop.Task
 }
 
 func (a *listApplication) hasCommitted(name string) bool {
@@ -194,13 +197,11 @@ func (a *listApplication) OldestPendingTime() (clock.Instant, bool) {
 
 func (a *listApplication) RunInBackground(work, done func()) {
 	if a.delayTask != nil {
-		a.delayTask(func() { a.RunParallel(work, done) })
+		a.delayTask(func() { work(); done() })
 		return
 	}
-	a.RunParallel(work, done)
+	work()
+	done()
 }
 
-func (a *listApplication) RunParallel(first, second func()) {
-	first()
-	second()
-}
+func (a *listApplication) StartTask(task *eventloop.Task) { a.stageTasks = append(a.stageTasks, task) }

@@ -132,17 +132,29 @@ func (c *Core) checkStartDisk(disk Disk) {
 	c.advanceMark()
 }
 
-// advanceMark requires a synced log. A recovering replica leaves the mark as it is,
-// so that the directory that it was written for can still be put back.
-func (c *Core) advanceMark() {
+// advanceMark requires a synced log.
+func (c *Core) advanceMark() { c.halt(writeMark(c.marks, c.buildMark())) }
+
+// buildMark returns the mark that follows a sync of the log, or nil. A recovering replica leaves
+// the mark as it is, so that the directory that it was written for can still be put back.
+func (c *Core) buildMark() *Mark {
 	if c.err != nil || c.IsRecovering() || c.state.Unused {
-		return
+		return nil
 	}
 	mark := Disk{State: c.state, CommittedHeight: c.CommittedHeight(), Lock: c.lock}.Mark()
 	if c.needsLockedBlock() {
 		mark.IsAdopted, mark.SkippedLedgers, mark.SkippedReplicas = true, c.start.adoption.skippedLedgers, c.start.adoption.skippedReplicas
 	}
-	if err := c.marks.WriteMark(mark.Encode()); err != nil {
-		c.halt(fmt.Errorf("write high-water mark at height %d: %w", mark.VotedHeight(), err))
+	return &mark
+}
+
+// writeMark does nothing if mark is nil.
+func writeMark(store MarkStore, mark *Mark) error {
+	if mark == nil {
+		return nil
 	}
+	if err := store.WriteMark(mark.Encode()); err != nil {
+		return fmt.Errorf("write high-water mark at height %d: %w", mark.VotedHeight(), err)
+	}
+	return nil
 }

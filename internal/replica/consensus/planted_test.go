@@ -10,10 +10,10 @@ import (
 func TestPlantedBugs(t *testing.T) {
 	var bugs []planted.Bug
 	for _, defect := range []struct{ script, file, correct, defective string }{
-		{"vote_before_sync", "round.go", "lock.AppendTo(nil))\n\tc.syncLog()", "lock.AppendTo(nil))"},
-		{"parent_certificate_synced_with_vote", "round.go", "lock.AppendTo(nil))\n\tc.syncLog()",
-			"lock.AppendTo(nil))\n\tif c.committed == nil { c.syncLog() }"},
-		{"killed_between_write_and_sync", "core.go", "err := c.log.Sync(); err != nil", "err := c.log.Sync(); false"},
+		{"vote_before_sync", "log.go", "\tif err := log.Sync()", "\tif len(b.blocks) > 0 { return writeMark(marks, b.mark) }\n\tif err := log.Sync()"},
+		{"parent_certificate_synced_with_vote", "log.go", "\tif err := log.Sync()",
+			"\tif len(b.blocks) > 0 && b.blocks[0].height > 1 { return writeMark(marks, b.mark) }\n\tif err := log.Sync()"},
+		{"killed_between_write_and_sync", "log.go", "err := log.Sync(); err != nil", "err := log.Sync(); false"},
 		{"lock_survives_view_change", "view.go", "*cause++", "*cause++; c.lock = nil"},
 		{"lock_survives_view_change", "report.go", "lock != nil && lock.BlockHash != proposal.Block.Hash()", "false"},
 		{"lock_survives_view_change", "round.go", "if isRequired {\n\t\t// The lock", "if isRequired && false {\n\t\t// The lock"},
@@ -54,5 +54,8 @@ func TestPlantedBugs(t *testing.T) {
 	planted.Run(t, append(bugs, planted.Bug{
 		Name: "no_pace_timeout", File: "view.go", Old: "c.pace.excess >= c.getCensorshipTimeout()", New: "false",
 		TestArguments: []string{".", "-run", "TestBacklogPace"}, ExpectedOutput: "the view is",
+	}, planted.Bug{
+		Name: "vote_during_sync", File: "log.go", Old: "!c.stages[eventloop.LogStage].isBusy() && ", New: "",
+		TestArguments: []string{".", "-run", "TestRandomSchedulesWithPartialChecks"}, ExpectedOutput: "with synced lock",
 	}))
 }

@@ -55,6 +55,7 @@ func runRandomSchedule(t *testing.T, seed uint64, newDisk []logRecord, options O
 		s.nodes = append(s.nodes, &node{cluster: s.cluster, index: s.faulty.index, log: s.faulty.log.clone(), isLiar: true})
 	}
 	for step := range 1500 {
+		s.advanceStages()
 		switch draw := s.random.IntN(100); {
 		case draw < 3:
 			s.injectFault()
@@ -74,6 +75,21 @@ func runRandomSchedule(t *testing.T, seed uint64, newDisk []logRecord, options O
 		}
 	}
 	s.checkLiveness()
+}
+
+// advanceStages ends some tasks, and does the work of others without telling their Core.
+func (s *schedule) advanceStages() {
+	for _, n := range s.nodes {
+		if n.core == nil || len(n.application.stageTasks) == 0 {
+			continue
+		}
+		switch index, draw := s.random.IntN(len(n.application.stageTasks)), s.random.IntN(4); draw {
+		case 0:
+			n.application.stageTasks[index].Run()
+		case 1, 2:
+			n.endStageTask(index)
+		}
+	}
 }
 
 func (s *schedule) nameInput(receiver *node, step int) string {

@@ -212,15 +212,13 @@ func (c *Core) prepareBlock(block *Block) {
 	c.executeIfSmall(block)
 }
 
-// executeIfSmall leaves a large block to acceptLock. After a timeout it waits for the
+// executeIfSmall leaves a large block to maybeVote. After a timeout it waits for the
 // lock too, since no second timeout would revert a block that the leader abandons.
 func (c *Core) executeIfSmall(block *Block) {
 	if !c.isLarge(block) && !c.hasTimedOut() {
 		c.executeBlock(block)
 	}
 }
-
-func (c *Core) isLarge(block *Block) bool { return len(block.Payload) >= c.options.LargeBlockBytes }
 
 func (c *Core) maybeBroadcastLock() {
 	if c.round.lockFrame != nil {
@@ -231,7 +229,7 @@ func (c *Core) maybeBroadcastLock() {
 		if found {
 			lock := &Lock{Height: c.getNextHeight(), BlockHash: c.round.block.Hash(), Prepares: prepares, IsPartial: isPartial}
 			c.round.lockFrame = c.broadcastMessage(lock)
-			c.acceptLock(lock, c.round.block)
+			c.syncLock(lock, c.round.block)
 			return
 		}
 	}
@@ -264,37 +262,22 @@ func (c *Core) maybeAcceptLock() {
 	if block := c.findBlock(lock.BlockHash); block != nil {
 		leader.lock = nil
 		if c.verifyLock(lock) {
-			c.acceptLock(lock, block)
+			c.syncLock(lock, block)
 		}
 	}
-}
-
-func (c *Core) acceptLock(lock *Lock, block *Block) {
-	if !c.isLarge(block) || !c.beginExecution(block) {
-		c.syncLock(lock, block)
-		return
-	}
-	// The two tasks do not race, because block has cached its hash and its encoding, so both only
-	// read it.
-	c.application.RunParallel(func() { c.executedHeader = c.application.ExecuteBlock(block) }, func() { c.syncLock(lock, block) })
-	c.executed = block
-}
-
-// syncLock is the block's one sync. It also covers the parent's certificate.
-func (c *Core) syncLock(lock *Lock, block *Block) {
-	c.lock, c.lockedBlock = lock, block
-	c.log.AppendBlock(block.Height, block.Encoded(), lock.AppendTo(nil))
-	c.syncLog()
 }
 
 func (c *Core) maybeVote() {
 	if !c.isOfCurrentRound(c.lock) || c.hasSigned(&c.round.votes) || c.err != nil {
 		return
 	}
+	c.executeBlock(c.lockedBlock)
+	if !c.hasSyncedLock() {
+		return
+	}
 	if !c.hasPrepared() {
 		c.counters.VotesWithoutPrepare++
 	}
-	c.executeBlock(c.lockedBlock)
 	if c.lock.IsPartial {
 		c.counters.VotesWithPartialLock++
 	} else {

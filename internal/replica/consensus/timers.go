@@ -39,8 +39,9 @@ type timers struct {
 
 	// workTime is how long the replica has spent on the next block. While
 	// isWorking, the Core asks for a Tick at once, whose time ends that work.
-	isWorking bool
-	workTime  time.Duration
+	// isStageWorking counts the time until the next Tick, and asks for none.
+	isWorking, isStageWorking bool
+	workTime                  time.Duration
 
 	// lockedViewCount counts the views that the replica has left since its last commit while a block may have been locked.
 	lockedViewCount         int
@@ -56,7 +57,7 @@ func (t *timers) advance(now clock.Reading) {
 	requested, actual := max(t.next-t.elapsed, 0), now.Monotonic.Sub(t.now.Monotonic)
 	step := min(actual, requested+maxLateness)
 	t.stall.addSample(t.elapsed+step, actual-requested)
-	if t.isWorking && step > 0 {
+	if (t.isWorking || t.isStageWorking) && step > 0 {
 		t.isWorking, t.workTime = false, t.workTime+step
 	}
 	t.elapsed, t.now = t.elapsed+step, now
@@ -174,14 +175,15 @@ func (c *Core) maybeResend() {
 
 func (c *Core) scheduleTimer() {
 	t := &c.timers
-	t.next = min(t.statusAt, c.getSilenceCheckTime(), c.getPartialDeadline())
+	t.next = min(t.statusAt, c.getSilenceCheckTime(), c.getPartialDeadline(), c.getStageDeadline())
+	t.isStageWorking = c.needsWorkTime() && c.HasBusyStage()
 	if c.needsResend() {
 		t.next = min(t.next, t.resendAt)
 	}
 	if t.isWaiting && !c.hasTimedOut() {
 		t.next = min(t.next, c.getConfirmationTime(c.getProgressDeadline()), c.getCensorshipDeadline())
 	}
-	if c.isBehind() {
+	if c.isBehind() && !c.HasBusyStage() {
 		t.next = min(t.next, c.fetch.retryAt)
 	}
 }

@@ -23,6 +23,8 @@ type Host interface {
 	// RunInBackground calls work on any thread, and afterwards calls done on
 	// the event loop, followed by the replica's Advance.
 	RunInBackground(work func(), done func(now clock.Reading))
+	// RunOnStage is RunInBackground for work that a vote waits for.
+	RunOnStage(stage Stage, work func(), done func(now clock.Reading))
 }
 
 // Loop is the event loop of one replica. Only ID, Logger and the methods that

@@ -4,9 +4,11 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -54,6 +56,15 @@ func (s *server) RunInBackground(work func(), done func(now clock.Reading)) {
 			done(now)
 		})
 	})
+}
+
+// RunOnStage implements replica.Host.
+func (s *server) RunOnStage(stage eventloop.Stage, work func(), done func(now clock.Reading)) {
+	s.RunInBackground(func() {
+		startTime := time.Now()
+		work()
+		s.stageNanoseconds[stage].Add(time.Since(startTime).Nanoseconds())
+	}, done)
 }
 
 func (s *server) receiveFrame(from proof.ReplicaID, frame []byte) {

@@ -7,12 +7,14 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 )
 
@@ -84,6 +86,10 @@ func (c collector) collectProcessMetrics(output metricWriter) {
 	loop, traffic := s.loop.getStatistics(), &s.transport.Counters
 	output.write("loop_rounds_total", "Rounds of the event loop.", prometheus.CounterValue, float64(loop.roundCount), nil)
 	output.write("loop_busy_seconds_total", "Time in the event loop, disk syncs included.", prometheus.CounterValue, loop.busyTime.Seconds(), nil)
+	for stage := range eventloop.StageCount {
+		output.write("stage_busy_seconds_total", "Time that a stage has worked on large blocks beside the event loop.", prometheus.CounterValue,
+			time.Duration(s.stageNanoseconds[stage].Load()).Seconds(), prometheus.Labels{"kind": stage.String()})
+	}
 	syncCount, syncTime := s.disk.getTotals()
 	output.write("disk_syncs_total", "File syncs in the data directory.", prometheus.CounterValue, float64(syncCount), nil)
 	output.write("disk_sync_seconds_total", "Time in file syncs in the data directory.", prometheus.CounterValue, syncTime.Seconds(), nil)

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
@@ -22,6 +23,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/offheap"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/sharedmachine"
@@ -99,8 +101,9 @@ type server struct {
 	// trace is nil unless Config.Profiling is set.
 	trace *tracing.Buffer
 
-	backgroundTasks sync.WaitGroup
-	peerQuotas      [label.MaxLedgers][proof.ReplicaCount]sourceQuota
+	backgroundTasks  sync.WaitGroup
+	stageNanoseconds [eventloop.StageCount]atomic.Int64
+	peerQuotas       [label.MaxLedgers][proof.ReplicaCount]sourceQuota
 
 	// Only the event loop uses these.
 	store       *storage.Store

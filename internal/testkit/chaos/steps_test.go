@@ -76,7 +76,8 @@ func TestStepsCatchPlantedBugs(t *testing.T) {
 		New:           "func (l *Ledger) handleReturn(returned *preparedMessage) { l.handleSettle(returned.Author, returned.OrderID)",
 		TestArguments: selectGroup("source"), ExpectedOutput: "the history has .*is MOVED",
 	}, {
-		Name: "vote_before_sync", File: "../../replica/consensus/round.go", Old: "lock.AppendTo(nil))\n\tc.syncLog()", New: "lock.AppendTo(nil))",
+		Name: "vote_before_sync", File: "../../replica/consensus/log.go",
+		Old: "\tif err := log.Sync()", New: "\tif len(b.blocks) > 0 { return nil }\n\tif err := log.Sync()",
 		TestArguments: selectGroup("destination"), ExpectedOutput: "leader_delivered/kill/long FAILED",
 	}})
 }

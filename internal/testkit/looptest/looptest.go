@@ -51,6 +51,11 @@ func (h *Host) RunInBackground(work func(), done func(now clock.Reading)) {
 	})
 }
 
+// RunOnStage is RunInBackground.
+func (h *Host) RunOnStage(_ eventloop.Stage, work func(), done func(now clock.Reading)) {
+	h.RunInBackground(work, done)
+}
+
 // FinishTasks runs the queued background tasks, and returns their number.
 func (h *Host) FinishTasks() int {
 	tasks := h.tasks

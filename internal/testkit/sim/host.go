@@ -6,6 +6,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/proof"
@@ -13,6 +14,9 @@ import (
 
 // maxInboxLength models the transport's bounded queues: later packets are dropped.
 const maxInboxLength = 1024
+
+// maxBackgroundDelay bounds the time before a background task, and that until its result.
+const maxBackgroundDelay = 20 * time.Millisecond
 
 // host implements replica.Host.
 type host struct{ *Node }
@@ -44,17 +48,39 @@ func (h host) RunParallel(count int, work func(index int)) {
 
 // RunInBackground runs work and done at two later times, between calls of the replica.
 func (h host) RunInBackground(work func(), done func(now clock.Reading)) {
+	h.scheduleTask(0, maxBackgroundDelay, work, done)
+}
+
+// RunOnStage is RunInBackground with delays near the network's, so that a task can end before or after any
+// message of its round. The log stage waits for its sync first, and the node can lose power at that sync.
+func (h host) RunOnStage(stage eventloop.Stage, work func(), done func(now clock.Reading)) {
+	var duration time.Duration
+	if stage == eventloop.LogStage {
+		duration = h.SyncDuration
+	}
+	h.simulation.Coverage["stage."+stage.String()]++
+	h.scheduleTask(duration, drawElement(h.simulation.Random, time.Millisecond, 4*time.Millisecond, maxBackgroundDelay), func() {
+		h.isInCall, h.isInStage = true, true
+		work()
+		h.isInCall, h.isInStage = false, false
+		if h.deferredStop != nil {
+			h.deferredStop()
+		}
+	}, done)
+}
+
+func (h host) scheduleTask(duration, maxDelay time.Duration, work func(), done func(now clock.Reading)) {
 	s, startCount := h.simulation, h.startCount
-	scheduleInProcess := func(action func()) {
-		s.Schedule(s.DrawDuration(0, 20*time.Millisecond), func() {
+	scheduleInProcess := func(minDelay time.Duration, action func()) {
+		s.Schedule(minDelay+s.DrawDuration(0, maxDelay), func() {
 			if h.IsRunning() && h.startCount == startCount {
 				action()
 			}
 		})
 	}
-	scheduleInProcess(func() {
+	scheduleInProcess(duration, func() {
 		work()
-		scheduleInProcess(func() {
+		scheduleInProcess(0, func() {
 			h.inbox = append(h.inbox, done)
 			h.requestWakeup(0)
 		})
@@ -92,7 +118,7 @@ type timedFile struct {
 }
 
 func (f timedFile) Sync() error {
-	if n := f.node; n.isInCall && n.beginEffect() {
+	if n := f.node; n.isInCall && n.beginEffect() && !n.isInStage {
 		n.busyUntil = max(n.busyUntil, n.simulation.elapsed) + n.SyncDuration
 	}
 	return f.File.Sync()

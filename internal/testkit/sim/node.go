@@ -80,7 +80,8 @@ type process struct {
 	spinCount int
 	// isInCall is set while the replica's code runs. A Kill or CutPower in that
 	// time suppresses its later effects, and completes as deferredStop.
-	isInCall                               bool
+	// isInStage is set too if that code is the task of a stage.
+	isInCall, isInStage                    bool
 	deferredStop                           func()
 	observedHeight, observedSnapshotHeight uint64
 }

@@ -11,7 +11,9 @@ func TestPlantedBugs(t *testing.T) {
 	const randomSeeds = "TestSeeds"
 	var bugs []planted.Bug
 	for _, bug := range []struct{ name, test, file, correct, defective string }{
-		{"vote_before_sync", randomSeeds, "../../replica/consensus/round.go", "lock.AppendTo(nil))\n\tc.syncLog()", "lock.AppendTo(nil))"},
+		{"vote_before_sync", randomSeeds, "../../replica/consensus/log.go", "\tif err := log.Sync()",
+			"\tif len(b.blocks) > 0 { return nil }\n\tif err := log.Sync()"},
+		{"vote_during_sync", "TestLargeBlockSeeds", "../../replica/consensus/log.go", "!c.stages[eventloop.LogStage].isBusy() && ", ""},
 		{"unlock_on_timer", randomSeeds, "../../replica/consensus/view.go", "*cause++", "*cause++; c.lock = nil"},
 		{"wiped_replica_votes", randomSeeds, "../../replica/consensus/restart.go",
 			"return c.CanServeReads() && c.hasCurrentKey()", "return c.start.isFinished && c.err == nil && c.hasCurrentKey()"},
@@ -48,7 +50,8 @@ func TestPlantedBugs(t *testing.T) {
 	} {
 		bugs = append(bugs, planted.Bug{
 			Name: bug.name, File: bug.file, Old: bug.correct, New: bug.defective,
-			TestArguments: []string{".", "-timeout", "1h", "-run", bug.test, "-seeds", "2000", "-old-disk-seeds", "500"}, ExpectedOutput: ErrViolation.Error(),
+			TestArguments:  []string{".", "-timeout", "1h", "-run", bug.test, "-seeds", "2000", "-old-disk-seeds", "500", "-large-block-seeds", "2000"},
+			ExpectedOutput: ErrViolation.Error(),
 		})
 	}
 	planted.Run(t, bugs)

@@ -102,8 +102,10 @@ func drawOptions(seed uint64) Options {
 	random := rand.New(rand.NewPCG(seed, 1))
 	options := DefaultOptions(seed)
 	if seed >= FirstLargeBlockSeed {
-		options.Replica.Consensus.LargeBlockBytes = 1
-	} else if seed >= FirstPartialCheckSeed {
+		// With the higher threshold, blocks that run in stages alternate with blocks that do not.
+		options.Replica.Consensus.LargeBlockBytes = []int{1, 1, 1 << 10}[seed%3]
+	}
+	if seed >= FirstPartialCheckSeed && (seed < FirstLargeBlockSeed || seed%2 == 0) {
 		options.Replica.Consensus.PartialCheckBytes = 1
 	}
 	options.LedgerCount = drawElement(random, 3, 3, 3, 4)
@@ -164,5 +166,5 @@ func (t target) injectFault(onHealed func()) {
 // FirstPartialCheckSeed starts the seeds in which followers check even the smallest blocks in parts.
 const FirstPartialCheckSeed = 500_000_000
 
-// FirstLargeBlockSeed starts the seeds in which replicas treat every block as a large one.
+// FirstLargeBlockSeed starts the seeds in which replicas run even small blocks in stages. The even ones check them in parts too.
 const FirstLargeBlockSeed = 1_000_000_000

@@ -15,7 +15,7 @@ var (
 	firstSeed             = flag.Uint64("seed", 0, "first seed of TestSeeds")
 	seedCount             = flag.Uint64("seeds", 60, "number of seeds of TestSeeds")
 	slowLinkSeedCount     = flag.Uint64("slow-link-seeds", 10, "number of seeds of TestSlowLinkSeeds")
-	largeBlockSeedCount   = flag.Uint64("large-block-seeds", 20, "number of seeds of TestLargeBlockSeeds")
+	largeBlockSeedCount   = flag.Uint64("large-block-seeds", 20, "number of seeds of TestLargeBlockSeeds, and twice that of TestDishonestLargeBlockSeeds")
 	partialCheckSeedCount = flag.Uint64("partial-check-seeds", 12, "number of honest and of dishonest seeds of TestPartialCheckSeeds")
 	maxFailureCount       = flag.Int("max-failures", 1, "number of failed seeds after which TestSeeds stops")
 	printsTrace           = flag.Bool("print-trace", false, "run only the first seed, and print its trace")
@@ -36,6 +36,12 @@ func TestSlowLinkSeeds(t *testing.T) { testSeeds(t, RunSlowLinkSeed, *slowLinkSe
 
 func TestLargeBlockSeeds(t *testing.T) {
 	testSeeds(t, func(seed uint64, trace io.Writer) (Coverage, error) { return RunSeed(FirstLargeBlockSeed+seed, trace) }, *largeBlockSeedCount)
+}
+
+func TestDishonestLargeBlockSeeds(t *testing.T) {
+	runAndReportSeeds(t, func(seed uint64, trace io.Writer) (Coverage, error) {
+		return RunDishonestSeed(FirstLargeBlockSeed+seed, trace)
+	}, *largeBlockSeedCount/2)
 }
 
 func TestPartialCheckSeeds(t *testing.T) {
@@ -79,7 +85,7 @@ func testSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Coverage, error), 
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(4) {
+	for _, seed := range []uint64{0, 1, 2, 3, FirstLargeBlockSeed, FirstLargeBlockSeed + 1} {
 		var traces [2]bytes.Buffer
 		for index := range traces {
 			if _, err := RunSeed(seed, &traces[index]); err != nil {
