@@ -53,7 +53,7 @@ type Application interface {
 	// BuildPayload returns the inputs of a new block, possibly none. The leader
 	// executes that payload without CheckBlock. decoded becomes Block.Decoded.
 	BuildPayload(blockTime receipt.Timestamp) (payload []byte, decoded any)
-	// CheckBlock reports why a follower must not prepare block.
+	// CheckBlock reports why a follower must not prepare block. Like CheckParts, it is safe on any thread.
 	CheckBlock(block *Block) error
 	// CheckParts reports whether block is well-formed and every signature and proof in parts is
 	// valid, also those whose invalidity would only change the result of execution. All replicas

@@ -56,45 +56,35 @@ func (c *Core) expectsPartialLock(block *Block) bool {
 		!hasSlowRounds && (hasRecentLock || block.Height%partialRetryInterval == 0)
 }
 
-// checkParts reports whether parts of block are valid. If not, it discards the assumptions about the others.
-func (c *Core) checkParts(block *Block, parts, assumedParts PartSet) bool {
-	isValid := c.application.CheckParts(block, parts)
-	block.assumedParts = assumedParts
-	if !isValid {
-		c.RevertExecution()
-		block.Decoded, block.assumedParts = nil, 0
-	}
-	return isValid
-}
-
-// maybeAcceptPartialPrepares finishes the leader's check of its own proposal. Followers
+// checkOwnProposal finishes the leader's check of block, and prepares it. Followers
 // take a partial lock to mean that no signature in the block is invalid.
-func (c *Core) maybeAcceptPartialPrepares(block *Block) {
-	if len(block.Payload) < c.options.PartialCheckBytes {
-		return
-	}
-	isValid := c.checkParts(block, AllParts, 0)
-	if isValid {
-		c.round.partialPrepares.digest = c.domain.PartialPrepareDigest(c.state.View, block.Height, block.Hash())
-	}
+func (c *Core) checkOwnProposal(block *Block) {
+	c.checkParts(block, AllParts, 0, func(isValid bool) {
+		if isValid {
+			c.round.partialPrepares.digest = c.domain.PartialPrepareDigest(c.state.View, block.Height, block.Hash())
+		}
+		c.prepareBlock(block)
+	})
 }
 
-func (c *Core) tryPreparePartially(block *Block) (isPrepared bool) {
-	if !c.expectsPartialLock(block) {
-		return false
-	}
+func (c *Core) checkOwnPart(block *Block) {
 	ownPart := PartSet(1) << ((c.index + PartCount - c.Leader()) % proof.ReplicaCount)
-	isValid := c.checkParts(block, ownPart, AllParts&^ownPart)
-	if !isValid {
-		return false
-	}
+	c.checkParts(block, ownPart, AllParts&^ownPart, func(isValid bool) {
+		if isValid {
+			c.preparePartially(block)
+		} else {
+			c.prepareIfValid(block)
+		}
+	})
+}
+
+func (c *Core) preparePartially(block *Block) {
 	c.addOwnSignature(&c.round.partialPrepares, c.domain.PartialPrepareDigest(c.state.View, block.Height, block.Hash()))
 	c.sendMessage(c.Leader(), &Prepare{RoundSignature: c.getOwnSignature(&c.round.partialPrepares), IsPartial: true})
 	interval := min(c.timers.elapsed-c.timers.lastCommit, maxPartialBlockInterval)
 	timeout := minPartialTimeout + time.Duration(len(block.Payload))*partialTimeoutPerByte + interval/partialIntervalDivisor
 	c.round.partlyChecked, c.round.partialDeadline = block, c.timers.elapsed+timeout
 	c.executeIfSmall(block)
-	return true
 }
 
 // getPartialDeadline returns when a follower stops waiting for a partial lock.
@@ -112,14 +102,18 @@ func (c *Core) maybeCompletePrepare() {
 	block := c.round.partlyChecked
 	c.round.partlyChecked = nil
 	c.counters.PartialPrepareTimeouts++
-	c.measureWork()
-	isValid := c.checkParts(block, block.assumedParts, 0)
-	if isValid {
-		c.prepareBlock(block)
-	} else {
-		// An invalid signature in another ledger's message does not make the block invalid.
-		c.prepareIfValid(block)
-	}
+	c.checkRemainingParts(block, block.assumedParts)
+}
+
+func (c *Core) checkRemainingParts(block *Block, parts PartSet) {
+	c.checkParts(block, parts, 0, func(isValid bool) {
+		if isValid {
+			c.prepareBlock(block)
+		} else {
+			// An invalid signature in another ledger's message does not make the block invalid.
+			c.prepareIfValid(block)
+		}
+	})
 }
 
 // confirmExecution checks the parts that the executed block has assumed to be
@@ -128,7 +122,7 @@ func (c *Core) confirmExecution() {
 	block := c.executed
 	if block.assumedParts != 0 {
 		c.measureWork()
-		c.checkParts(block, block.assumedParts, 0)
+		c.recordPartCheck(block, 0, c.application.CheckParts(block, block.assumedParts))
 		c.executeBlock(block)
 	}
 }

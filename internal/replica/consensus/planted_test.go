@@ -40,9 +40,9 @@ func TestPlantedBugs(t *testing.T) {
 		{"late_first_start", "commit.go", "\tif c.hasForgottenVote(certified) {", "\tif c.state.Unused || c.hasForgottenVote(certified) {"},
 		{"partial_lock_needs_all_followers", "quorum.go", "if lock.Prepares.Signers.Contains(proof.LeaderIndex(lock.View())) {", "if false {"},
 		{"partial_lock_needs_all_followers", "partial.go", "(c.index + PartCount - c.Leader())", "(c.index - c.Leader())"},
-		{"partial_check_of_unsigned_message", "round.go", "\t\tc.confirmExecution()\n", ""},
+		{"partial_check_of_unsigned_message", "round.go", "!c.lock.IsPartial && block.assumedParts != 0", "false"},
 		{"partial_check_of_unsigned_message", "commit.go", "\t\tc.confirmExecution()\n", ""},
-		{"partial_prepare_of_liar", "partial.go", "c.checkParts(block, AllParts, 0)", "true"},
+		{"partial_prepare_of_liar", "partial.go", "c.checkParts(block, AllParts, 0,", "c.checkParts(block, 0, 0,"},
 		{"view_change_backoff", "config.go", "8*time.Second", "8*time.Hour"},
 		{"silent_state_divergence", "commit.go", "if c.executedHeader != certified.Header {", "if false {"},
 	} {

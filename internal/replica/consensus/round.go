@@ -12,6 +12,8 @@ import (
 // round is the volatile state of one view at one height.
 type round struct {
 	prepares, partialPrepares, votes collector
+	// afterCheck is the step that waits for the check stage, or nil.
+	afterCheck func()
 	// partlyChecked is the block of a follower's partial prepare, until partialDeadline.
 	partlyChecked   *Block
 	partialDeadline time.Duration
@@ -34,6 +36,10 @@ func (c *Core) runRound() bool {
 		return false
 	}
 	c.maybeReport()
+	c.maybeContinueAfterCheck()
+	if c.isChecking() {
+		return false
+	}
 	if !c.IsLeader() {
 		c.maybePrepare()
 		c.maybeAcceptLock()
@@ -97,10 +103,11 @@ func (c *Core) maybePropose(hasInput bool) {
 		block.encoded = sent.(*Proposal).Block.encoded
 	}
 	c.postponeResend()
-	if lock == nil {
-		c.maybeAcceptPartialPrepares(block)
+	if lock == nil && len(block.Payload) >= c.options.PartialCheckBytes {
+		c.checkOwnProposal(block)
+	} else {
+		c.prepareBlock(block)
 	}
-	c.prepareBlock(block)
 }
 
 func (c *Core) handleProposal(from uint8, proposal *Proposal) {
@@ -145,8 +152,9 @@ func (c *Core) maybePrepare() {
 		return
 	}
 	c.RevertExecution()
-	isPrepared := c.tryPreparePartially(proposal.Block)
-	if !isPrepared {
+	if c.expectsPartialLock(proposal.Block) {
+		c.checkOwnPart(proposal.Block)
+	} else {
 		c.prepareIfValid(proposal.Block)
 	}
 }
@@ -176,15 +184,6 @@ func (c *Core) checkProposal(proposal *Proposal, arrivalTime receipt.Timestamp) 
 	return false, nil
 }
 
-func (c *Core) prepareIfValid(block *Block) {
-	c.rejection = c.application.CheckBlock(block)
-	if c.rejection != nil {
-		c.counters.ProposalsWithInvalidData++
-		return
-	}
-	c.prepareBlock(block)
-}
-
 func (c *Core) getParentTime() receipt.Timestamp {
 	if c.committed == nil {
 		return 0
@@ -194,7 +193,7 @@ func (c *Core) getParentTime() receipt.Timestamp {
 
 func (c *Core) canPrepare() bool {
 	return c.canSign() && !c.isBehind() && c.suspension == nil && !c.isPrepareLimited() &&
-		!c.hasPrepared() && !c.isOfCurrentRound(c.lock)
+		!c.hasPrepared() && !c.isChecking() && !c.isOfCurrentRound(c.lock)
 }
 
 // syncParent puts the parent block on disk, so that the prepare limit of the
@@ -272,6 +271,11 @@ func (c *Core) maybeVote() {
 		return
 	}
 	c.executeBlock(c.lockedBlock)
+	if block := c.executed; !c.lock.IsPartial && block.assumedParts != 0 {
+		// Only a partial lock vouches for the parts that the execution has assumed to be valid.
+		c.checkParts(block, block.assumedParts, 0, func(bool) { c.maybeVote() })
+		return
+	}
 	if !c.hasSyncedLock() {
 		return
 	}
@@ -280,8 +284,6 @@ func (c *Core) maybeVote() {
 	}
 	if c.lock.IsPartial {
 		c.counters.VotesWithPartialLock++
-	} else {
-		c.confirmExecution()
 	}
 	c.addOwnSignature(&c.round.votes, proof.VoteDigest(c.state.View, c.executedHeader.Hash()))
 	c.sendMessage(c.Leader(), &Vote{c.getOwnSignature(&c.round.votes)})

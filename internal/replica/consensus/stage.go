@@ -14,7 +14,7 @@ const maxStageDuration = 100 * time.Millisecond
 // stage runs one task at a time. Until the Core has finished it, the task owns the data of its stage.
 type stage struct {
 	task *eventloop.Task // nil while the stage is idle
-	// adoptResult follows the task on the Core's thread. It only records results, so the Core may call it at any step.
+	// adoptResult follows the task on the Core's thread. It takes no step of the round, which may have ended.
 	adoptResult func()
 	deadline    time.Duration
 }
@@ -61,7 +61,7 @@ func (c *Core) pollStages() {
 	}
 }
 
-// HasBusyStage reports whether a task may be using the Log.
+// HasBusyStage reports whether a task is unfinished, and so may be using the Log.
 func (c *Core) HasBusyStage() bool { return c.getStageDeadline() != math.MaxInt64 }
 
 func (c *Core) getStageDeadline() time.Duration {

@@ -11,11 +11,12 @@ type Stage uint8
 
 // The stages.
 const (
-	LogStage Stage = iota
+	CheckStage Stage = iota
+	LogStage
 	StageCount
 )
 
-func (s Stage) String() string { return [StageCount]string{"log"}[s] }
+func (s Stage) String() string { return [StageCount]string{"check", "log"}[s] }
 
 // Task is the work of a stage, whose result the event loop can poll or wait for.
 type Task struct {
