@@ -3,6 +3,7 @@ package phases
 import (
 	"os"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"github.com/prometheus/procfs/blockdevice"
@@ -46,6 +47,7 @@ func (c Counters) addCPUCounters(kernel procfs.FS) {
 		return
 	}
 	status, _ := self.NewStatus()
+	c["capacity"] = float64(len(status.CpusAllowedList)) * float64(time.Now().UnixMicro()) / 1e6
 	for _, index := range status.CpusAllowedList {
 		cpu := stat.CPU[int64(index)]
 		c["user"] += cpu.User + cpu.Nice

@@ -45,7 +45,7 @@ func (r *Report) WriteMarkdown(output io.Writer) {
 
 	var causes []string
 	for _, cause := range r.Tail.Causes {
-		causes = append(causes, fmt.Sprintf("%s at ledger %d %+.0f ms", cause.Phase, cause.Ledger, cause.Excess))
+		causes = append(causes, fmt.Sprintf("%s %+.0f ms (%+.0f at ledger %d)", cause.Phase, cause.Excess, cause.LedgerExcess, cause.Ledger))
 	}
 	fmt.Fprintf(output, "\nSlowest 1%%: %s; %.0f%% ran in the %v from %g s.\n", strings.Join(causes, ", "), r.Tail.WorstPercent, sampleInterval, r.Tail.WorstSecond)
 }

@@ -52,7 +52,7 @@ type PhaseFigures struct {
 
 // Tail explains the slowest 1% of the orders.
 type Tail struct {
-	// Causes are the pairs of phase and ledger that add most to their mean latency.
+	// Causes are the phases that add most to their mean latency.
 	Causes []Cause `json:"causes"`
 	// WorstPercent of them were halfway in the sample interval that starts at WorstSecond. Machine is the least idle one then.
 	WorstSecond  float64      `json:"worst_second"`
@@ -60,11 +60,13 @@ type Tail struct {
 	Machine      MachineUsage `json:"machine"`
 }
 
-// Cause is a phase at one ledger. Excess is its mean in the slowest 1% less its mean in all orders.
+// Cause is one phase. Excess is its mean in the slowest 1% less its mean in all orders.
 type Cause struct {
-	Phase  string         `json:"phase"`
-	Ledger label.LedgerID `json:"ledger"`
-	Excess float64        `json:"excess_ms"`
+	Phase  string  `json:"phase"`
+	Excess float64 `json:"excess_ms"`
+	// Ledger has the largest part of Excess, which is LedgerExcess.
+	Ledger       label.LedgerID `json:"ledger"`
+	LedgerExcess float64        `json:"ledger_excess_ms"`
 }
 
 // BuildReport joins the measurements of a run's load generators with the samples of its hosts.
@@ -189,22 +191,29 @@ func explainTail(paths, tail []*path, samples []Sample, start time.Time) Tail {
 }
 
 func listCauses(paths, tail []*path) (causes []Cause) {
-	excess := map[Cause]float64{}
+	excess := map[phase]*[label.MaxLedgers]float64{}
 	addMeans := func(group []*path, sign float64) {
 		for _, current := range group {
 			for _, span := range current.spans {
-				excess[Cause{Phase: span.String(), Ledger: span.ledger}] += sign * span.duration.Seconds() / float64(len(group))
+				if excess[span.phase] == nil {
+					excess[span.phase] = new([label.MaxLedgers]float64)
+				}
+				excess[span.phase][span.ledger] += sign * span.duration.Seconds() / float64(len(group))
 			}
 		}
 	}
 	addMeans(tail, 1)
 	addMeans(paths, -1)
-	for cause, seconds := range excess {
-		cause.Excess = computeRatio(1000*seconds, 1)
-		causes = append(causes, cause)
+	for key, byLedger := range excess {
+		sum, highest := 0.0, slices.Max(byLedger[:])
+		for _, seconds := range byLedger {
+			sum += seconds
+		}
+		causes = append(causes, Cause{
+			Phase: key.String(), Excess: computeRatio(1000*sum, 1),
+			Ledger: label.LedgerID(slices.Index(byLedger[:], highest)), LedgerExcess: computeRatio(1000*highest, 1),
+		})
 	}
-	slices.SortFunc(causes, func(a, b Cause) int {
-		return cmp.Or(cmp.Compare(b.Excess, a.Excess), cmp.Compare(a.Phase, b.Phase), cmp.Compare(a.Ledger, b.Ledger))
-	})
+	slices.SortFunc(causes, func(a, b Cause) int { return cmp.Or(cmp.Compare(b.Excess, a.Excess), cmp.Compare(a.Phase, b.Phase)) })
 	return causes[:min(len(causes), listedCauseCount)]
 }

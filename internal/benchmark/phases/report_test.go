@@ -109,7 +109,7 @@ func TestTailNamesItsPhaseLedgerAndTime(t *testing.T) {
 		run.addSale(1000*(second+1), map[int]int{41: 500}[second])
 	}
 	report := run.buildReport(t)
-	expected := Cause{Phase: "register block", Ledger: issuer, Excess: 495}
+	expected := Cause{Phase: "register block", Excess: 495, Ledger: issuer, LedgerExcess: 495}
 	if tail := report.Tail; tail.Causes[0] != expected || tail.WorstSecond != 42 || report.Total.P50 != 100 || report.Total.TailMean != 600 {
 		t.Errorf("the tail is %+v and the total %+v, expected %+v in second 42", tail, report.Total, expected)
 	}
@@ -136,7 +136,7 @@ func TestUsageExcludesSetupAndSurvivesRestart(t *testing.T) {
 	encoder := gob.NewEncoder(&recording)
 	for second, reading := range []struct{ user, idle, loop float64 }{{0, 0, 0}, {4, 0, 1}, {5, 3, 1.6}, {6, 6, 0.1}, {7, 9, 0.7}, {11, 9, 1.7}} {
 		err := encoder.Encode(Sample{
-			Time: time.Unix(int64(second), 0), Machine: Counters{"user": reading.user, "idle": reading.idle},
+			Time: time.Unix(int64(second), 0), Machine: Counters{"capacity": 4 * float64(second), "user": 0.9 * reading.user, "idle": reading.idle},
 			Replicas: map[proof.ReplicaID]ReplicaSample{{}: {Counters: Counters{"loop": reading.loop}}},
 		})
 		if err != nil {

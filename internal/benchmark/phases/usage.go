@@ -116,10 +116,13 @@ func (w *usageWindow) sumReplicas(name string) (sum float64) {
 
 func (w *usageWindow) buildMachineUsage() MachineUsage {
 	machine := w.machine
-	cpuSeconds := machine["user"] + machine["system"] + machine["idle"] + machine["steal"]
+	// Linux measures idle time exactly, but samples user and system time at its ticks, which missed a tenth of it under load.
+	cpuSeconds := machine["capacity"]
+	busyFactor := max(cpuSeconds-machine["idle"]-machine["steal"], 0) / max(machine["user"]+machine["system"], 1.0/ticksPerSecond)
 	convertPercent := func(seconds float64) float64 { return computeRatio(100*seconds, cpuSeconds) }
 	return MachineUsage{
-		Host: w.host, Cores: math.Round(cpuSeconds / w.seconds), Computing: convertPercent(machine["user"]), Kernel: convertPercent(machine["system"]),
+		Host: w.host, Cores: math.Round(cpuSeconds / w.seconds),
+		Computing: convertPercent(busyFactor * machine["user"]), Kernel: convertPercent(busyFactor * machine["system"]),
 		DiskWait: convertPercent(machine["iowait"]), Idle: convertPercent(machine["idle"] - machine["iowait"]), Stolen: convertPercent(machine["steal"]),
 		Sending: convertPercent(w.sumReplicas("send")), DiskBusy: computeRatio(100*machine["disk_busy"], w.seconds),
 		SyncTime:   computeRatio(1000*w.sumReplicas("sync"), w.sumReplicas("syncs")),
