@@ -62,7 +62,10 @@ func TestMisdecodedWarrantIsNotIssuedAgain(t *testing.T) {
 
 	// A replica indexes the blocks of an earlier release in the same way.
 	user.runCommand("devnet", "down")
-	runs, _ := filepath.Glob(user.joinPath("replicas", "*", "*", "archive", "*.postings"))
+	runs, _ := filepath.Glob(user.joinPath("data", "*", "archive", "*.postings"))
+	if len(runs) == 0 {
+		t.Fatal("the replicas have no index file, expected some to remove")
+	}
 	for _, path := range runs {
 		requireNoError(t, os.Remove(path))
 	}
