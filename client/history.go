@@ -128,7 +128,7 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 		retiredSteps.collectSteps(ctx, addToFrontier)
 	}
 	history.Events, err = c.removeForgedEvents(ctx, ledger, recordKey, sortCausally(history.Events))
-	if !history.Retired.IsEmpty() {
+	if !history.Retired.IsEmpty() || len(findDoubleSpends(history.Events)) > 0 {
 		history.Events = removeOtherCopies(history.Events, ledger, id, history.Retired)
 	}
 	history.Events = history.Events[max(len(history.Events)-MaxHistoryEvents, 0):]

@@ -10,7 +10,8 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// Where a trail meets a retired ledger, GetHistory reads the ID at all others. That also finds the other copies of a double spend.
+// Where a trail meets a retired ledger, GetHistory reads the ID at all others. That also finds the other copies of a double spend,
+// and so does the read at any ledger that another copy has passed through.
 
 // trailSegment is a sequence of one ID's versions that events link without a gap.
 type trailSegment struct {
@@ -23,13 +24,29 @@ func (s *trailSegment) mayPrecede(other *trailSegment) bool {
 	return s.isExported && s.maxVersion <= other.minVersion
 }
 
+// findDoubleSpends returns the versions that several settlements among events consume.
+func findDoubleSpends(events []Event) map[listing.HeldVersion]bool {
+	isSettled, isSpentTwice := map[listing.HeldVersion]bool{}, map[listing.HeldVersion]bool{}
+	for index := range events {
+		if event := &events[index]; event.Details.Kind == message.EventSettled {
+			for _, held := range listing.AppendConsumedVersions(nil, event.Ledger, &event.Details) {
+				if isSettled[held] {
+					isSpentTwice[held] = true
+				}
+				isSettled[held] = true
+			}
+		}
+	}
+	return isSpentTwice
+}
+
 // listEventSegments returns the segment of each ID in each of events, which are in causal order.
 func listEventSegments(events []Event, retired label.Set) (eventSegments []map[receipt.ID]*trailSegment) {
-	known := map[listing.HeldVersion]*trailSegment{}
+	known, isSpentTwice := map[listing.HeldVersion]*trailSegment{}, findDoubleSpends(events)
 	for index := range events {
 		event, segments := &events[index], map[receipt.ID]*trailSegment{}
 		versions := listing.AppendConsumedVersions(nil, event.Ledger, &event.Details)
-		isConsuming := len(versions) > 0
+		consumed, isConsuming := versions, len(versions) > 0
 		for _, version := range event.Details.Versions {
 			versions = append(versions, listing.HeldVersion{ReceiptVersion: version, Controller: event.Ledger})
 		}
@@ -37,6 +54,14 @@ func listEventSegments(events []Event, retired label.Set) (eventSegments []map[r
 			versions = append(versions, listing.HeldVersion{ReceiptVersion: listing.GetVersion(&event.Details.Receipts[viewIndex]), Controller: event.Ledger})
 		}
 		for _, held := range versions {
+			if isSpentTwice[held] && event.Details.Kind == message.EventSettled && slices.Contains(consumed, held) {
+				// Each copy starts a segment, and the common trail precedes both.
+				segments[held.ID] = &trailSegment{minVersion: held.Version, maxVersion: held.Version + 1}
+				if common := known[held]; common != nil {
+					common.isExported = true
+				}
+				continue
+			}
 			segment := cmp.Or(segments[held.ID], known[held], &trailSegment{minVersion: held.Version})
 			segments[held.ID], segment.maxVersion = segment, max(segment.maxVersion, held.Version)
 			segment.isExported = event.Details.Kind == message.EventExported || segment.isExported && !isConsuming
@@ -58,6 +83,13 @@ func removeOtherCopies(events []Event, ledger label.LedgerID, id receipt.ID, ret
 			selected[id] = segments[id]
 		}
 	}
+	// The first pass selects the segments of the ancestors, which the second needs for the other copies' later events.
+	selectOwnEvents(events, eventSegments, selected)
+	return selectOwnEvents(events, eventSegments, selected)
+}
+
+// selectOwnEvents returns the events that fit the selected segments, and adds the segments of their inputs.
+func selectOwnEvents(events []Event, eventSegments []map[receipt.ID]*trailSegment, selected map[receipt.ID]*trailSegment) []Event {
 	isForeignID, kept := map[receipt.ID]bool{}, make([]Event, 0, len(events))
 	for index, event := range slices.Backward(events) {
 		isForeign, hasSelectedID := false, false

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 
@@ -11,24 +12,48 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
+func newEventInput(id receipt.ID, version uint64, source label.LedgerID) message.SettledInput {
+	return message.SettledInput{ReceiptVersion: message.ReceiptVersion{ID: id, Version: version}, Source: source}
+}
+
+func newArrivalEvent(ledger label.LedgerID, id receipt.ID, version uint64, inputs ...message.SettledInput) Event {
+	view := message.ReceiptView{Status: message.StatusActive, State: receipt.State{ID: id, Version: version}}
+	return Event{Ledger: ledger, Details: message.Event{Kind: message.EventSettled, Inputs: inputs, Receipts: []message.ReceiptView{view}}}
+}
+
+func newExportEvent(ledger label.LedgerID, id receipt.ID, version uint64) Event {
+	return Event{Ledger: ledger, Details: message.Event{Kind: message.EventExported, Versions: []message.ReceiptVersion{{ID: id, Version: version}}}}
+}
+
+func TestHistoryOfADoubleSpendFollowsOneCopy(t *testing.T) {
+	const liar = 1
+	id, partID := receipt.ID{1}, receipt.ID{2}
+	events := []Event{
+		newArrivalEvent(0, id, 0), newExportEvent(0, id, 0), newArrivalEvent(liar, id, 1, newEventInput(id, 0, 0)), newExportEvent(liar, id, 1),
+		newArrivalEvent(2, id, 2, newEventInput(id, 1, liar)),
+		newArrivalEvent(3, id, 2, newEventInput(id, 1, liar)), newExportEvent(3, id, 2), newArrivalEvent(4, partID, 0, newEventInput(id, 2, 3)),
+		newExportEvent(2, id, 2), newArrivalEvent(0, id, 3, newEventInput(id, 2, 2)),
+	}
+	realCopy, secondCopy := slices.Concat(events[:5], events[8:]), slices.Concat(events[:4], events[5:8])
+	for _, test := range []struct {
+		ledger   label.LedgerID
+		id       receipt.ID
+		expected []Event
+	}{{0, id, realCopy}, {3, id, secondCopy}, {4, partID, secondCopy}, {liar, id, events}} {
+		if actual := removeOtherCopies(events, test.ledger, test.id, label.Set{}); !reflect.DeepEqual(actual, test.expected) {
+			t.Errorf("history of %v at ledger %d is %+v, expected %+v", test.id, test.ledger, actual, test.expected)
+		}
+	}
+}
+
 func TestHistoryThroughARetiredLedgerFollowsOneCopy(t *testing.T) {
 	const retired = 1
 	id, otherID, mergedID := receipt.ID{1}, receipt.ID{2}, receipt.ID{3}
-	newInput := func(id receipt.ID, version uint64, source label.LedgerID) message.SettledInput {
-		return message.SettledInput{ReceiptVersion: message.ReceiptVersion{ID: id, Version: version}, Source: source}
-	}
-	newArrival := func(ledger label.LedgerID, id receipt.ID, version uint64, inputs ...message.SettledInput) Event {
-		view := message.ReceiptView{Status: message.StatusActive, State: receipt.State{ID: id, Version: version}}
-		return Event{Ledger: ledger, Details: message.Event{Kind: message.EventSettled, Inputs: inputs, Receipts: []message.ReceiptView{view}}}
-	}
-	newExport := func(ledger label.LedgerID, id receipt.ID, version uint64) Event {
-		return Event{Ledger: ledger, Details: message.Event{Kind: message.EventExported, Versions: []message.ReceiptVersion{{ID: id, Version: version}}}}
-	}
 	events := []Event{
-		newArrival(0, id, 0), newExport(0, id, 0),
-		newArrival(2, id, 2, newInput(id, 1, retired)), newExport(2, id, 2), newArrival(4, id, 4, newInput(id, 3, retired)),
-		newArrival(3, id, 2, newInput(id, 1, retired)), newArrival(3, otherID, 0),
-		newExport(3, id, 2), newArrival(3, mergedID, 0, newInput(id, 2, 3), newInput(otherID, 0, 3)),
+		newArrivalEvent(0, id, 0), newExportEvent(0, id, 0),
+		newArrivalEvent(2, id, 2, newEventInput(id, 1, retired)), newExportEvent(2, id, 2), newArrivalEvent(4, id, 4, newEventInput(id, 3, retired)),
+		newArrivalEvent(3, id, 2, newEventInput(id, 1, retired)), newArrivalEvent(3, otherID, 0),
+		newExportEvent(3, id, 2), newArrivalEvent(3, mergedID, 0, newEventInput(id, 2, 3), newEventInput(otherID, 0, 3)),
 	}
 	for index := range events {
 		events[index].Height = uint64(index)

@@ -48,7 +48,7 @@ func (env *environment) printEndorsements(result display.Endorsements) error {
 			for _, endorsed := range result.Receipts {
 				fmt.Fprintln(output, endorsed.ID)
 			}
-			output = env.stderr
+			output = terminalWriter{env.stderr}
 		}
 		fmt.Fprintf(output, "%s  endorsed %d of %d receipts\n", result.Outcome, len(result.Receipts), len(result.Receipts)+len(result.Failures))
 		for _, failure := range result.Failures {

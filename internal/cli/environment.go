@@ -36,18 +36,21 @@ func (env *environment) printResult(value any, writeText func(output io.Writer))
 			return fmt.Errorf("encode result: %w", err)
 		}
 	} else {
-		writeText(output)
+		writeText(terminalWriter{output})
 	}
 	return output.Flush()
 }
 
 // printProgress writes one line to standard error.
 func (env *environment) printProgress(format string, arguments ...any) {
-	fmt.Fprintf(env.stderr, format+"\n", arguments...)
+	fmt.Fprintf(terminalWriter{env.stderr}, format+"\n", arguments...)
 }
 
 // writeTable writes rows in aligned columns, below header unless it is nil.
 func writeTable(output io.Writer, header []string, rows [][]string) {
+	if terminal, isTerminal := output.(terminalWriter); isTerminal {
+		output = terminal.output // The cells are escaped below.
+	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	if header != nil {
 		fmt.Fprintln(table, strings.Join(header, "\t"))
@@ -56,6 +59,9 @@ func writeTable(output io.Writer, header []string, rows [][]string) {
 		cells := make([]string, len(row))
 		for index, cell := range row {
 			cells[index] = escapeText(cell)
+			if index < len(row)-1 && hasRightToLeftLetter(cell) {
+				cells[index] += leftToRightMark
+			}
 		}
 		fmt.Fprintln(table, strings.Join(cells, "\t"))
 	}

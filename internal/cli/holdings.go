@@ -42,7 +42,7 @@ func newHoldingsCommand(env *environment) *cobra.Command {
 		}
 		if errors.Is(err, client.ErrTaintUnverified) {
 			fields["taint_unverified"] = true
-			fmt.Fprintf(env.stderr, "Warning: %v\n", err)
+			env.printProgress("Warning: %v", err)
 		} else if err != nil {
 			return err
 		} else if display.HasUnverifiedTaint(views) {

@@ -22,7 +22,7 @@ func (s *session) printOutcome(ctx context.Context, outcome client.Outcome) erro
 			for _, created := range result.Receipts {
 				fmt.Fprintln(output, created.ID)
 			}
-			output = s.env.stderr
+			output = terminalWriter{s.env.stderr}
 			if outcome.Status == client.Saved {
 				return
 			}
@@ -68,11 +68,11 @@ func selectExitError(outcome string, printError error) error {
 }
 
 func writeUnknownOrder(output io.Writer, outcome *client.Outcome) {
-	consequence := "An order with exactly this ID can still be saved until its deadline."
+	consequence := "An order with exactly this ID would be PENDING: it can still be saved until its deadline."
 	if outcome.Status == client.Refused {
-		consequence = "An order with exactly this ID has expired, and can never be saved."
+		consequence = "An order with exactly this ID would be REFUSED: it has expired, and can never be saved."
 	}
-	fmt.Fprintf(output, "%s\n%v  order %v\n%s\n", display.DescribeUnknownID(outcome), outcome.Status, outcome.OrderID, consequence)
+	fmt.Fprintf(output, "%s\nUNKNOWN  order %v\n%s\n", display.DescribeUnknownID(outcome), outcome.OrderID, consequence)
 }
 
 // submitRequest submits request and prints its outcome.

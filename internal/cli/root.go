@@ -68,7 +68,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	exit := &exitError{code: exitUsage, err: err}
 	errors.As(err, &exit)
 	if exit.err != nil {
-		fmt.Fprintf(env.stderr, "Error: %v\n", err)
+		env.printProgress("Error: %v", err)
 	}
 	if exit.code == exitUsage {
 		fmt.Fprintf(env.stderr, "Run '%s --help' for usage.\n", command.CommandPath())

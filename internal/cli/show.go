@@ -27,7 +27,7 @@ func newShowCommand(env *environment) *cobra.Command {
 		view := &found[0].ReceiptView
 		result := display.NewFoundReceipt(&found[0])
 		if err != nil {
-			fmt.Fprintf(env.stderr, "Warning: %v\n", err)
+			env.printProgress("Warning: %v", err)
 		}
 		result.Warrant = s.wallet.LookUpWarrant(ctx, view)
 		return env.printResult(result, func(output io.Writer) {

@@ -48,6 +48,8 @@ type Receipt struct {
 	OwnerAddress *string `json:"owner_address"`
 	// SlotKey is the result of listing.ComputeSlotKey.
 	SlotKey receipt.ID `json:"slot_key,omitzero"`
+	// Variant is the result of listing.ComputeVariant, which is 0 unless the receipt is live.
+	Variant receipt.Variant `json:"variant,omitzero"`
 }
 
 // Label is the JSON form of a label.
@@ -80,7 +82,7 @@ func newReceiptWithAddress(view *message.ReceiptView, ownerAddress *string) Rece
 	}
 	if view.Status.IsLive() {
 		result.Backing, result.Owner, result.Controller = state.Backing, &state.Owner, &state.Controller
-		result.OwnerAddress = ownerAddress
+		result.OwnerAddress, result.Variant = ownerAddress, listing.ComputeVariant(state)
 	}
 	if view.Status == message.StatusOutgoing || view.Status == message.StatusMoved || view.Status == message.StatusConsumed {
 		result.MovedTo = &view.MovedTo
@@ -131,6 +133,8 @@ type Outcome struct {
 	Receipts []Receipt `json:"receipts"`
 	// Recorded is false if no ledger has a record of OrderID, and nil if that is unknown.
 	Recorded *bool `json:"recorded,omitempty"`
+	// IsUnknownID reports that the order is not known to this client either, so that OrderID may be mistyped.
+	IsUnknownID bool `json:"unknown_id,omitempty"`
 }
 
 // DescribeUnknownID explains an outcome with IsUnknownID.
@@ -146,7 +150,7 @@ func DescribeUnknownID(outcome *client.Outcome) string {
 func NewOutcome(manifest *proof.Manifest, outcome *client.Outcome) Outcome {
 	result := Outcome{
 		Outcome: outcome.Status.String(), OrderID: outcome.OrderID, Reason: outcome.DescribeReason(manifest),
-		Reference: outcome.Reference, Receipts: NewReceipts(ListPointers(outcome.Receipts)),
+		Reference: outcome.Reference, Receipts: NewReceipts(ListPointers(outcome.Receipts)), IsUnknownID: outcome.IsUnknownID,
 	}
 	for index := range result.Receipts {
 		output := &result.Receipts[index]

@@ -47,7 +47,7 @@ func (g *gateway) listEndpoints() map[string]endpoint {
 		"GET /v1/keys":              {g.listKeys, mayRead, "limit cursor"},
 		"POST /v1/keys":             {g.createKey, mayWrite | mayAccessAllOwners, ""},
 
-		"GET /v1/receipts/{id}":           {g.getReceipt, mayRead, "ledger"},
+		"GET /v1/receipts/{id}":           {g.getReceipt, mayRead, "ledger variant"},
 		"GET /v1/receipts/{id}/history":   {g.getHistory, mayRead, "ledger limit cursor"},
 		"GET /v1/receipts/{id}/proof":     {g.exportProof, mayRead, "ledger"},
 		"POST /v1/proofs/verify":          {g.verifyProof, mayRead, ""},

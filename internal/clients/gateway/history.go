@@ -15,10 +15,12 @@ type summarizedHistory struct {
 	LastState *display.Receipt `json:"last_state,omitempty"`
 	// Successors are the outputs of the merge or split that consumed the receipt.
 	Successors []display.Receipt `json:"successors,omitempty"`
+	// Copies locates the copy of each ID that the events concern.
+	Copies map[receipt.ID]copyLocation `json:"copies"`
 }
 
 func summarizeHistory(history display.History, id receipt.ID) summarizedHistory {
-	summary := summarizedHistory{History: history}
+	summary := summarizedHistory{History: history, Copies: locateCopies(history.Events)}
 	for _, event := range history.Events {
 		outputIndex := slices.IndexFunc(event.Receipts, func(output display.Receipt) bool { return output.ID == id })
 		isInput := slices.ContainsFunc(event.Inputs, func(input display.Input) bool { return input.ID == id })
@@ -38,6 +40,7 @@ func (g *gateway) getHistory(request *http.Request) (any, error) {
 		return summarizeHistory(display.NewHistory(g.client.Manifest(), &history, &found), found.State.ID), len(history.Events), err
 	})
 	history.Events = history.Events[selected.start:selected.end]
+	history.Copies = selectCopies(history.Copies, history.Events)
 	return struct {
 		summarizedHistory
 		page

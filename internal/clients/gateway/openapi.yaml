@@ -206,6 +206,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/ReceiptID"}
         - {$ref: "#/components/parameters/Ledger"}
+        - {name: variant, in: query, schema: {$ref: "#/components/schemas/Variant"}}
         - {$ref: "#/components/parameters/Timeout"}
         - {$ref: "#/components/parameters/FailFast"}
       responses:
@@ -530,6 +531,7 @@ components:
       required: [outcome, order_id, reason, receipts]
       properties:
         outcome: {enum: [SAVED, REFUSED, PENDING]}
+        unknown_id: {type: boolean, description: "True if neither a ledger nor the gateway knows this order ID. The outcome holds for exactly that ID, and says nothing about the order that a mistyped one meant."}
         recorded: {type: boolean, description: "False if no ledger has a record of this order ID, which may be mistyped. Absent if that is unknown."}
         order_id: {$ref: "#/components/schemas/OrderID"}
         reference: {type: string, description: Absent if empty.}
@@ -642,6 +644,7 @@ components:
         unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
         moved_to: {$ref: "#/components/schemas/Ledger"}
         open_order_id: {$ref: "#/components/schemas/OrderID"}
+        variant: {$ref: "#/components/schemas/Variant"}
         slot_key: {$ref: "#/components/schemas/SlotKey"}
         warrant: {$ref: "#/components/schemas/Warrant"}
     ProvenReceipt:
@@ -686,6 +689,11 @@ components:
       properties:
         unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        copies:
+          type: object
+          description: For each receipt ID on this page, the parameters that read the copy which this history concerns.
+          additionalProperties:
+            {type: object, required: [ledger], properties: {ledger: {$ref: "#/components/schemas/Ledger"}, variant: {$ref: "#/components/schemas/Variant"}}}
         last_state: {$ref: "#/components/schemas/Receipt", description: The receipt's latest live state in the events of all pages.}
         successors: {type: array, description: The outputs of the merge or split that consumed the receipt., items: {$ref: "#/components/schemas/Receipt"}}
         retired_ledgers: {$ref: "#/components/schemas/Ledgers"}
@@ -920,6 +928,10 @@ components:
         owner_address: {$ref: "#/components/schemas/Address"}
         controller: {$ref: "#/components/schemas/Ledger"}
         slot_key: {$ref: "#/components/schemas/SlotKey"}
+        variant: {$ref: "#/components/schemas/Variant"}
+    Variant:
+      type: integer
+      description: A checksum of a live receipt's kind and backing. With the parameter `ledger`, it selects that copy among the records of an ID.
     SlotKey:
       type: string
       description: Present if a forgery shares the ID at this ledger. With the parameter `ledger`, it selects this record in place of the ID.

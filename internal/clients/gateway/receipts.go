@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
@@ -18,8 +19,20 @@ import (
 // warrantSearchTimeout keeps a ledger that is down from delaying a search for long.
 const warrantSearchTimeout = 3 * time.Second
 
+func (g *gateway) findReceipt(request *http.Request) ([]client.Receipt, error) {
+	ledger, id, variantText := getLedgerParameter(request), request.PathValue("id"), request.URL.Query().Get("variant")
+	if variantText == "" {
+		return g.wallet.FindReceipts(request.Context(), ledger, id)
+	}
+	variant, err := strconv.ParseUint(variantText, 10, 32)
+	if err != nil || ledger == "" {
+		return nil, wallet.NewInputError("variant is %.64q and ledger is %.64q, expected a receipt's variant and a ledger", variantText, ledger)
+	}
+	return g.wallet.FindVariant(request.Context(), ledger, id, receipt.Variant(variant))
+}
+
 func (g *gateway) getReceipt(request *http.Request) (any, error) {
-	found, err := g.wallet.FindReceipts(request.Context(), getLedgerParameter(request), request.PathValue("id"))
+	found, err := g.findReceipt(request)
 	if err != nil {
 		return nil, err
 	}

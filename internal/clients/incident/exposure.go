@@ -55,6 +55,7 @@ type ExposedReceipt struct {
 	Controller   label.LedgerID    `json:"controller"`
 	Status       string            `json:"status"`
 	SlotKey      receipt.ID        `json:"slot_key,omitzero"`
+	Variant      receipt.Variant   `json:"variant"`
 }
 
 // Quantity is a sum of milligrams, which can exceed 64 bits. Its JSON form is a decimal string.

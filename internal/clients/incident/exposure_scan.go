@@ -47,7 +47,7 @@ func (s *exposureSource) SelectReceipt(controller label.LedgerID, view *message.
 	state := &view.State
 	return &ExposedReceipt{
 		state.ID, state.Version, classifyReceipt(view, s.ledger), state.Kind, state.Backing.Total(), state.Owner, state.Owner.Address(),
-		controller, view.Status.String(), listing.ComputeSlotKey(view),
+		controller, view.Status.String(), listing.ComputeSlotKey(view), listing.ComputeVariant(state),
 	}, true
 }
 

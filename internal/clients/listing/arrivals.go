@@ -18,7 +18,7 @@ func FindArrivedVersions(ctx context.Context, reader ClaimReader, source, destin
 	records := make([]heldRecord, len(states))
 	for index := range states {
 		state := &states[index]
-		records[index] = heldRecord{HeldVersion{message.ReceiptVersion{ID: state.ID, Version: state.Version}, source}, computeVariant(state)}
+		records[index] = heldRecord{HeldVersion{message.ReceiptVersion{ID: state.ID, Version: state.Version}, source}, ComputeVariant(state)}
 	}
 	err = readVersions(ctx, reader, destination, records, func(exported HeldVersion, view *message.ReceiptView) {
 		if hasArrived(exported, view) {

@@ -59,7 +59,7 @@ func (s *ledgerScan[T]) selectEntry(view *message.ReceiptView) (selected entry[T
 		return selected, false
 	}
 	value, isSelected := s.source.SelectReceipt(s.ledger, view)
-	return entry[T]{heldRecord{HeldVersion{GetVersion(view), s.ledger}, computeVariant(&view.State)}, view.Status == message.StatusOutgoing, view.MovedTo, value}, isSelected
+	return entry[T]{heldRecord{HeldVersion{GetVersion(view), s.ledger}, ComputeVariant(&view.State)}, view.Status == message.StatusOutgoing, view.MovedTo, value}, isSelected
 }
 
 func (s *ledgerScan[T]) scanTable(ctx context.Context) (err error) {

@@ -15,19 +15,21 @@ type heldRecord struct {
 	variant receipt.Variant
 }
 
-// computeVariant returns the variant of state at any ledger but its first issuer.
-func computeVariant(state *receipt.State) receipt.Variant {
+// ComputeVariant returns the variant of state at any ledger but its first issuer.
+func ComputeVariant(state *receipt.State) receipt.Variant {
 	if len(state.Backing) == 0 {
 		return 0
 	}
 	return state.ComputeVariant(state.Backing[0].Issuer + 1)
 }
 
-func (r *heldRecord) matchesView(view message.ReceiptView) bool {
+func (r *heldRecord) matchesView(ledger label.LedgerID, view message.ReceiptView) bool {
 	if view.Status.IsLive() {
-		return computeVariant(&view.State) == r.variant
+		return ComputeVariant(&view.State) == r.variant
 	}
-	return view.Status != message.StatusUnknown && (view.Variant == 0 || view.Variant.FirstIssuer() == r.variant.FirstIssuer())
+	// A tombstone at the first issuer has no checksum.
+	isAtFirstIssuer := view.Variant.FirstIssuer() == ledger && r.variant.FirstIssuer() == ledger
+	return view.Status != message.StatusUnknown && (view.Variant == 0 || view.Variant == r.variant || isAtFirstIssuer)
 }
 
 // selectVariant replaces view, the answer of ledger for the ID of expected, by the record with its variant.
@@ -38,10 +40,20 @@ func selectVariant(ctx context.Context, source ClaimReader, ledger label.LedgerI
 		candidates, err = source.ReadClaims(ctx, ledger, expected.ID.ComputeSlotKey(issuerSlot), expected.ID.ComputeSlotKey(receipt.PrimarySlot))
 	}
 	*view = message.ReceiptView{State: receipt.State{ID: expected.ID}}
-	if index := slices.IndexFunc(candidates, expected.matchesView); index >= 0 {
+	if index := slices.IndexFunc(candidates, func(candidate message.ReceiptView) bool { return expected.matchesView(ledger, candidate) }); index >= 0 {
 		*view = candidates[index]
 	}
 	return err
+}
+
+// ReadVariant returns the record that ledger has of id with variant, a result of ComputeVariant. Its status is UNKNOWN if there is none.
+func ReadVariant(ctx context.Context, source ClaimReader, ledger label.LedgerID, id receipt.ID, variant receipt.Variant) (message.ReceiptView, error) {
+	views, err := source.ReadClaims(ctx, ledger, id)
+	if err != nil {
+		return message.ReceiptView{}, err
+	}
+	err = selectVariant(ctx, source, ledger, &heldRecord{HeldVersion{message.ReceiptVersion{ID: id}, ledger}, variant}, &views[0])
+	return views[0], err
 }
 
 // ComputeSlotKey returns what selects view at its ledger in place of the ID, or zero if that ID has only one record there.

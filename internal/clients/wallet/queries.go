@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/listing"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -95,6 +96,24 @@ func (w *Wallet) FindReceipts(ctx context.Context, ledger LedgerName, idTexts ..
 		err = w.Client.AddTaint(ctx, found)
 	}
 	return found, err
+}
+
+// FindVariant is FindReceipts for the record of one ID at ledger that has variant, even if that is a forgery.
+func (w *Wallet) FindVariant(ctx context.Context, ledger LedgerName, idText string, variant receipt.Variant) ([]client.Receipt, error) {
+	ids, err := parseReceiptIDs([]string{idText})
+	if err != nil {
+		return nil, err
+	}
+	ledgerID, err := w.ParseLedger(ledger)
+	if err != nil {
+		return nil, err
+	}
+	view, err := listing.ReadVariant(ctx, w.Client, ledgerID, ids[0], variant)
+	if err != nil {
+		return nil, err
+	}
+	found := []client.Receipt{{ReceiptView: view, Ledger: ledgerID}}
+	return found, w.Client.AddTaint(ctx, found)
 }
 
 type searchFunc func(context.Context, ...receipt.ID) ([]client.Receipt, error)

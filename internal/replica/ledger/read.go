@@ -107,6 +107,7 @@ func (l *Ledger) ScanReceiptRange(start, end uint64, visit func(*message.Receipt
 	return l.receipts.ScanRange(start, end, func(key, head []byte) {
 		l.decodeRecord(receipt.ID(key), head, &buffer)
 		l.fillView(&view, &buffer)
+		view.Slot = l.findSlot(&buffer)
 		visit(&view)
 	})
 }

@@ -14,6 +14,7 @@ import (
 const (
 	issuerDoubleSpendLie = "issuer_double_spend"
 	issuerVersionGapLie  = "issuer_version_gap"
+	sharedIDsLie         = "shared_ids"
 	unconfirmedCopiesLie = "unconfirmed_copies"
 )
 
@@ -23,6 +24,7 @@ var lieScripts = map[string]func(*lieScript){
 	byzantine.DoubleSpend.Name:        (*lieScript).runDoubleSpend,
 	issuerDoubleSpendLie:              (*lieScript).runIssuerDoubleSpend,
 	issuerVersionGapLie:               (*lieScript).runIssuerVersionGap,
+	sharedIDsLie:                      (*lieScript).runSharedIDs,
 	unconfirmedCopiesLie:              (*lieScript).runUnconfirmedCopies,
 	byzantine.SettleAndReturn.Name:    (*lieScript).runSettleAndReturn,
 	byzantine.Theft.Name:              func(s *lieScript) { s.discloseToIssuer(s.tellLie(byzantine.Theft, s.acquireReceipt())) },

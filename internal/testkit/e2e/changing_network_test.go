@@ -108,8 +108,9 @@ func (n *changingNetwork) testMistypedOrderID(t *testing.T) {
 		3: {"order", "status", expiring.OrderID.String(), "--timeout", "1m"},
 		4: {"order", "status", orderID.String(), "--timeout", "3s"},
 	} {
-		firstLine, _, _ := strings.Cut(participant.requireExitCode(exitCode, arguments...).stdout, "\n")
+		firstLine, rest, _ := strings.Cut(participant.requireExitCode(exitCode, arguments...).stdout, "\n")
 		requireContains(t, firstLine, "No ledger knows this order ID")
+		requireContains(t, rest, "UNKNOWN  order")
 		requireContains(t, participant.requireExitCode(exitCode, append(arguments, "--json")...).stdout, `"recorded": false`)
 	}
 }

@@ -9,20 +9,20 @@ import { createTable, describeEmptyList } from "./tables.js";
 const COLUMNS = ["Receipt", "Status", "Quantity", "Owner", "Controller", "Must trust"];
 
 /** @param {string} id @param {string} ledger empty to search all ledgers @returns {Promise<Receipt>} */
-function fetchReceipt(id, ledger) {
-  return fetchResource(["receipts", id], { ledger });
+function fetchReceipt(id, ledger, variant = "") {
+  return fetchResource(["receipts", id], { ledger, variant });
 }
 
 /**
  * Follows the exports of the copy that was at ledger.
- * @param {string} id @param {string} ledger @param {string} [slotKey] @returns {Promise<Copy | undefined>}
+ * @param {string} id @param {string} ledger @param {string} [variant] tells it from a record of other metal @returns {Promise<Copy | undefined>}
  */
-async function followCopy(id, ledger, slotKey) {
+async function followCopy(id, ledger, variant) {
   const visited = new Set();
   for (let current = ledger; !visited.has(current);) {
     visited.add(current);
-    const receipt = await fetchReceipt((current === ledger && slotKey) || id, current).catch(ignoreErrorCode("ledger_retired"));
-    if (!receipt || receipt.status === "UNKNOWN" || (slotKey && receipt.id !== id)) break;
+    const receipt = await fetchReceipt(id, current, variant).catch(ignoreErrorCode("ledger_retired"));
+    if (!receipt || receipt.status === "UNKNOWN") break;
     if (receipt.status !== "MOVED") return { receipt, ledger: current, slotKey: receipt.slot_key };
     current = String(receipt.moved_to);
   }
@@ -37,11 +37,14 @@ function isSameRecord(receipt, other) {
 
 /**
  * Returns the copy that was at ledger or, if ledger is empty or no such copy remains, the result of a search.
- * @param {string} id @param {string} ledger @param {string} [slotKey] @returns {Promise<Copy>}
+ * @param {string} id @param {string} ledger @param {string} [variant] @returns {Promise<Copy>}
  */
-export async function findCopy(id, ledger, slotKey) {
-  const before = ledger === "" ? undefined : await followCopy(id, ledger, slotKey);
-  if (!before) return { receipt: await fetchReceipt(id, ""), ledger: "" };
+export async function findCopy(id, ledger, variant) {
+  const before = ledger === "" ? undefined : await followCopy(id, ledger, variant);
+  if (!before) {
+    const receipt = await fetchReceipt(id, "");
+    return { receipt, ledger: "", isSubstitute: Boolean(variant && receipt.variant) && String(receipt.variant) !== variant };
+  }
   const found = await fetchReceipt(id, "")
     .catch(ignoreErrorCode("duplicate_receipt"))
     .catch((error) => {
@@ -51,7 +54,7 @@ export async function findCopy(id, ledger, slotKey) {
   if (found === null) return before;
   if (found && isSameRecord(found, before.receipt)) return { receipt: found, ledger: "" };
   // A receipt that moves during the search is also seen in two states.
-  const after = (await followCopy(id, before.ledger, before.slotKey)) ?? before;
+  const after = (await followCopy(id, before.ledger, variant)) ?? before;
   const isAtRest = isSameRecord(before.receipt, after.receipt) && after.receipt.status !== "OUTGOING";
   return { ...after, hasOtherCopy: !found || isAtRest };
 }

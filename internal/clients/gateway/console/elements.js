@@ -1,5 +1,6 @@
 // Every string becomes a text node, so no ledger's or user's text is parsed as HTML.
 import { shortenId } from "./short_ids.js";
+import { createTextNodes } from "./text.js";
 
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
@@ -10,7 +11,7 @@ import { shortenId } from "./short_ids.js";
  */
 export function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children);
+  element.append(...children.flatMap((child) => (typeof child === "string" ? createTextNodes(child) : child)));
   return element;
 }
 
@@ -67,9 +68,9 @@ export function createIdLink(page, id) {
 
 /**
  * Links to the copy of a receipt that a row shows, which need not be the one that a search for its ID finds.
- * @param {{id: string, controller: number | null, slot_key?: string}} receipt @param {boolean} isSuspect whether the row is tainted or disputed
+ * @param {{id: string, controller: number | null, variant?: number}} receipt @param {boolean} isSuspect whether the row is tainted or disputed
  */
-export function createCopyLink({ id, controller, slot_key: slotKey = "" }, isSuspect) {
-  const scope = [controller, isSuspect ? "suspect" : "", slotKey].join("-").replace(/-+$/, "");
+export function createCopyLink({ id, controller, variant }, isSuspect) {
+  const scope = [controller, isSuspect ? "suspect" : "", variant].join("-").replace(/-+$/, "");
   return createIdLink(controller === null ? "receipt" : `receipt/${scope}`, id);
 }

@@ -1,5 +1,6 @@
 import { createElement } from "./elements.js";
 import { selectLayout } from "./graph_layout.js";
+import { escapeControls } from "./text.js";
 
 const LINE_HEIGHT = 15;
 const NODE_PADDING = 7;
@@ -29,7 +30,7 @@ function measureText(text, font) {
 
 /** Returns the lines of a node's name, broken between words. @param {GraphNode} node @param {number} maxWidth */
 function wrapName({ symbol, name }, maxWidth) {
-  const [firstWord, ...otherWords] = name.split(" ");
+  const [firstWord, ...otherWords] = escapeControls(name).split(" ");
   const lines = [`${symbol} ${firstWord}`];
   for (const word of otherWords) {
     const joined = `${lines.at(-1)} ${word}`;

@@ -1,5 +1,5 @@
 import { fetchResource } from "./api.js";
-import { createBadge, createHint, createIdLink, createNotice, createSection, createTime, groupBadges } from "./elements.js";
+import { createBadge, createCopyLink, createHint, createIdLink, createNotice, createSection, createTime, groupBadges } from "./elements.js";
 import { createErrorNotice, createFailureNotice, listFailures } from "./errors.js";
 import { formatLedger, formatLedgers, formatOwner } from "./names.js";
 import { createPagedTable, createTable, describeEmptyList } from "./tables.js";
@@ -17,24 +17,26 @@ export function fetchHistory(id, ledger = "", cursor = "") {
   return fetchResource(["receipts", id, "history"], { ledger, cursor, limit: "500" });
 }
 
-/** @param {string[]} ids */
-function createReceiptLinks(ids) {
-  return groupBadges(...ids.map((id) => createIdLink("receipt", id)));
+/** @param {string[]} ids @param {HistoryPage["copies"]} copies lacks the IDs that only retired ledgers have held */
+function createReceiptLinks(ids, copies) {
+  return groupBadges(
+    ...ids.map((id) => createCopyLink({ id, controller: copies[id]?.ledger ?? null, variant: copies[id]?.variant }, false)),
+  );
 }
 
-/** @param {RetiredStep[]} steps */
-function createRetiredStepTable(steps) {
+/** @param {RetiredStep[]} steps @param {HistoryPage["copies"]} copies */
+function createRetiredStepTable(steps, copies) {
   const rows = steps.map(({ type, ledger, inputs, outputs }) => [
     createBadge(type),
     formatLedger(ledger),
-    createReceiptLinks(inputs),
-    createReceiptLinks(outputs),
+    createReceiptLinks(inputs, copies),
+    createReceiptLinks(outputs, copies),
   ]);
   return createTable(["Reported step", "Retired ledger", "Inputs", "Outputs"], rows);
 }
 
-/** @param {LedgerEvent} event @param {string} id of the receipt whose page shows the row @returns {Content[]} */
-function createEventRow({ inputs = [], receipts = [], ...event }, id) {
+/** @param {LedgerEvent} event @param {string} id of the receipt whose page shows the row @param {HistoryPage["copies"]} copies @returns {Content[]} */
+function createEventRow({ inputs = [], receipts = [], ...event }, id, copies) {
   const otherIds = new Set([...inputs, ...receipts].map((receipt) => receipt.id));
   otherIds.delete(id);
   return [
@@ -43,7 +45,7 @@ function createEventRow({ inputs = [], receipts = [], ...event }, id) {
     formatLedger(event.ledger),
     event.description,
     formatOwner(receipts[0]?.owner_address ?? null),
-    otherIds.size > 0 ? createReceiptLinks([...otherIds]) : "",
+    otherIds.size > 0 ? createReceiptLinks([...otherIds], copies) : "",
     event.order_id ? createIdLink("order", event.order_id) : "",
   ];
 }
@@ -57,13 +59,13 @@ function renderHistory(id, key, ledger, firstPage) {
     truncated ? createNotice("The history exceeds the event limit, so its oldest part is missing.", "warning") : "",
     createFailureNotice(failures),
     retired.length > 0 ? createNotice(`The events at retired ledgers are missing: ${formatLedgers(retired)}.`, "warning") : "",
-    retiredSteps.length > 0 ? createRetiredStepTable(retiredSteps) : "",
+    retiredSteps.length > 0 ? createRetiredStepTable(retiredSteps, firstPage.copies) : "",
     createPagedTable({
       columns: ["Event", "Time (UTC)", "Ledger", "Details", "Owner", "Other receipts", "Order"],
       firstPage,
       emptyText: describeEmptyList(failures),
       fetchPage: (cursor) => fetchHistory(key, ledger, cursor),
-      createRows: (page) => page.events.map((event) => createEventRow(event, id)),
+      createRows: (page) => page.events.map((event) => createEventRow(event, id, page.copies)),
     }),
   ];
 }

@@ -3,6 +3,7 @@ import { createFailureNotice, describeOutage, OUTAGE_ADVICE } from "./errors.js"
 import { loadStatus, networkStatus } from "./faults.js";
 import { formatLedger, formatLedgers, formatNumber } from "./names.js";
 import { createTable, describeEmptyList } from "./tables.js";
+import { escapeControls } from "./text.js";
 
 const LEDGER_COLUMNS = ["Operator", "Health", "Replicas", "Height", "Requests/s", "Open orders", "Policy", "Receipts"];
 
@@ -40,7 +41,7 @@ function createHealthBadges(status) {
 /** @param {LedgerStatus["replicas"][number]} status */
 function createReplicaBadge({ replica, ready, leader, cause }) {
   const badge = ready ? createBadge(`${replica}${leader ? " leader" : ""}`) : createBadge(`${replica} not ready`, "bad");
-  badge.title = cause ?? "";
+  badge.title = escapeControls(cause ?? "");
   return badge;
 }
 

@@ -11,14 +11,15 @@ const OUTPUT_COLUMNS = ["Receipt", "Status", "Kind", "Quantity", "Owner", "Contr
 const UNDECIDED_ADVICE = "The order may be saved already, or later. Do not enter the trade again.";
 
 /** Returns the badge and the explanation of an outcome. @param {Outcome} outcome @param {Receipt} [redeemedState] @returns {Content[]} */
-function renderOutcome({ outcome, reason, recorded, receipts }, redeemedState) {
+function renderOutcome({ outcome, reason, unknown_id: isUnknownId, receipts }, redeemedState) {
   if (outcome === "SAVED") {
     const rows = receipts.map((receipt) => createReceiptRow(OUTPUT_COLUMNS, receipt, redeemedState));
     const hint = createHint("Open a receipt to see its current state.");
     return [createBadge(outcome, "good"), createSection("Outputs when saved", hint, createTable(OUTPUT_COLUMNS, rows))];
   }
+  // A mistyped ID is REFUSED once the deadline in it has passed, although the order that was meant may be saved.
+  if (isUnknownId) return [createBadge("UNKNOWN", "warning"), createNotice(reason.replace(/^expired: /, ""), "warning")];
   if (outcome === "REFUSED") return [createBadge(outcome, "bad"), createNotice(reason, "bad")];
-  if (recorded === false) return [createBadge("UNKNOWN", "warning"), createNotice(reason, "warning")];
   const unavailable = listUnavailableLedgers();
   return unavailable.length > 0
     ? [createBadge("UNKNOWN", "warning"), createNotice(describeOutage(unavailable), "warning", UNDECIDED_ADVICE)]
@@ -38,8 +39,8 @@ export async function loadOrder(id) {
       createElement("h1", {}, "Order", badge),
       createHint(createElement("code", {}, id)),
       explanation,
-      outcome.recorded === false ? createWarrantMatches(id) : "",
+      outcome.unknown_id ? createWarrantMatches(id) : "",
     ];
   };
-  return { state: [outcome.outcome, outcome.recorded], isSnapshot: outcome.outcome !== "PENDING", render };
+  return { state: [outcome.outcome, outcome.unknown_id], isSnapshot: outcome.outcome !== "PENDING", render };
 }

@@ -63,12 +63,15 @@ function createWarrantSection({ warrant }) {
 }
 
 /** @param {Copy} copy @param {Receipt} state @returns {Content[]} */
-function renderSummary({ receipt, ledger, slotKey, hasOtherCopy }, state) {
+function renderSummary({ receipt, ledger, slotKey, hasOtherCopy, isSubstitute }, state) {
   const title = state.controller === null ? "Receipt" : `${formatQuantity(state.quantity)} of ${state.kind}`;
   const { status, unavailable_ledgers: unavailable } = receipt;
   return [
     createElement("h1", {}, title, createStatusBadges(receipt)),
     status in STATUS_EXPLANATIONS ? createNotice(explainStatus(receipt), "") : "",
+    isSubstitute
+      ? createNotice("This is not the receipt that you opened.", "bad", "It has that ID, but other metal. No ledger has a record of yours.")
+      : "",
     hasOtherCopy
       ? createNotice(
           slotKey
@@ -96,7 +99,7 @@ function renderLiveReceipt(copy, wasSuspect) {
       ? createNotice(
           "The row that you opened had a problem that this record lacks.",
           "warning",
-          "The problem has been resolved, or that row is a forgery with this ID. Compare the owner and quantity, and reload the list.",
+          "The problem has been resolved, or that row is another copy with this ID. Compare the owner and quantity, and reload the list.",
         )
       : "",
     verdict,
@@ -128,8 +131,8 @@ function createUnknownNotice(id, retired = []) {
 
 /** @param {string} id @param {string} scope empty, or as createCopyLink writes it @returns {Promise<View>} */
 export async function loadReceipt(id, scope) {
-  const [ledger, flag, slotKey] = scope.split("-");
-  const copy = await findCopy(id, ledger, slotKey).catch(ignoreErrorCode("duplicate_receipt"));
+  const [ledger, flag, variant] = scope.split("-");
+  const copy = await findCopy(id, ledger, variant).catch(ignoreErrorCode("duplicate_receipt"));
   if (!copy) return loadCopies(id);
   const { receipt } = copy;
   if (receipt.status === "UNKNOWN") return { render: () => [createUnknownNotice(id, receipt.retired_ledgers), createWarrantMatches(id)] };

@@ -168,6 +168,39 @@ test("markup, quotes and spaces are shown as they are", async () => {
   });
 });
 
+test("users' text does not reorder the text around it", async () => {
+  const flags = ["--ledger", "4", "--owner", "alice", "--quantity", "1t", "--attribute=brand=Olen\u202eAB", "--attribute=\u2067note=x"];
+  const { id } = network.runCommand("issue", ...flags, "--kind", "tin\u202e/A", "--warrant", "זהב 17").receipts[0];
+  const [tab] = tabs;
+  await tab.searchFor(id);
+  await tab.waitForText("Olen\\u202eAB");
+  await tab.waitForText("for warrant");
+  assert.doesNotMatch(await tab.readText(), /\p{Bidi_Control}/u);
+  const isNumberLast = await tab.page.locator("h2", { hasText: "Warrant" }).evaluate((heading) => {
+    const [word, number] = [new Range(), new Range()];
+    const texts = [...heading.childNodes].map((node) => node.firstChild ?? node);
+    const select = (/** @type {Range} */ range, /** @type {string} */ part) => {
+      const node = texts.find((text) => text.textContent?.includes(part)) ?? heading;
+      range.setStart(node, String(node.textContent).indexOf(part));
+      range.setEnd(node, range.startOffset + part.length);
+      return range.getBoundingClientRect().left;
+    };
+    return select(word, "זהב") < select(number, "17");
+  });
+  assert.ok(isNumberLast);
+});
+
+test("a mistyped order ID is unknown, whether or not its deadline has passed", async () => {
+  const [tab] = tabs;
+  for (const id of [`${transfer.order_id.slice(0, 2)}0000${transfer.order_id.slice(6)}`, `${transfer.order_id.slice(0, -8)}01234567`]) {
+    await tab.searchFor(id);
+    await tab.waitForText(id);
+    assert.match(await tab.readText(), /UNKNOWN[^$]*Check it for a typing error/);
+    assert.doesNotMatch(await tab.readText(), /REFUSED|expired/);
+    assert.equal(await tab.page.locator("main .bad").count(), 0);
+  }
+});
+
 test("a split or merged receipt links to its successors, and a redeemed one shows its quantity", async () => {
   const { id } = issueCopper("0", "W-1002").receipts[0];
   /** @type {string[]} */

@@ -1,4 +1,4 @@
-// Two dishonest ledgers each make one receipt live at two honest ones.
+// Dishonest ledgers leave second copies and forgeries under the IDs of real receipts at honest ones.
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
@@ -10,7 +10,7 @@ import { after, before, test } from "node:test";
 import { TestProfile } from "./network.js";
 import { ConsoleTab, launchBrowser } from "./tab.js";
 
-const LEDGERS_BY_LIE = { double_spend: "3", issuer_double_spend: "4" };
+const LEDGERS_BY_LIE = { double_spend: "3", issuer_double_spend: "4", shared_ids: "5" };
 const profile = new TestProfile(mkdtempSync(join(tmpdir(), "tessera-webtest-")), "network");
 const browser = await launchBrowser();
 const tab = new ConsoleTab(await browser.newPage(), profile, "auditor", "desktop");
@@ -34,7 +34,7 @@ before(async () => {
     profile.profileDirectory,
     "--schedule",
     schedulePath,
-    ..."--ledgers 5 --seconds 900 --rate 2 --receipts 60".split(" "),
+    ..."--ledgers 6 --seconds 900 --rate 2 --receipts 60".split(" "),
   ];
   const runner = spawn(join(profile.directory, "tessera-chaos"), ["run", ...flags], { stdio: ["ignore", "ignore", "pipe"] });
   faultRunner = runner;
@@ -86,25 +86,63 @@ test("an issuer's double spend has a verdict and lists both copies", async () =>
   assert.deepEqual(tab.errors, []);
 });
 
-// No scheduled lie puts a forgery beside the real receipt, so the answers are edited. TestForgeryUnderRealID covers the gateway's part.
-test("the row of a forgery opens its own record at the ledger of the real receipt", async () => {
-  const slotKey = "54736c6f740005000000000000000000";
-  let id = "";
-  await tab.page.route(/\/exposure\?/, async (route) => {
-    const json = await (await route.fetch()).json();
-    id = json.receipts[0].id;
-    json.receipts[0].slot_key = slotKey;
-    await route.fulfill({ json });
+/** Opens the exposure to the ledger that tells shared_ids, and then the receipt of the given quantity. @param {string} quantity */
+async function openExposedReceipt(quantity) {
+  await tab.openPage(`exposure/${LEDGERS_BY_LIE.shared_ids}`);
+  const cell = tab.page.getByRole("cell", { name: quantity, exact: true });
+  await tab.getSection("Receipts").locator("tr", { has: cell }).getByRole("link").click();
+  await tab.page.locator("h1", { hasText: " of " }).waitFor();
+}
+
+/** @param {string} quantity */
+async function expectTaintedReceipt(quantity) {
+  await tab.waitForText("Whom must I trust?");
+  assert.match(await tab.page.locator("h1").innerText(), new RegExp(`^${quantity} of [^$]*tainted`));
+}
+
+for (const [quantity, arrival] of [
+  ["1 g", "was there first"],
+  ["2 g", "came later"],
+]) {
+  test(`a forgery that ${arrival} opens from the exposure and from each of its orders, beside the real receipt`, async () => {
+    await openExposedReceipt(quantity);
+    await expectTaintedReceipt(quantity);
+    await tab.waitForText("has several records with this ID");
+    await Promise.all([tab.page.waitForRequest(/receipts\/54736c6f74[^/]*\/proof/), tab.downloadFile("Download proof")]);
+    const orderLinks = tab.getSection("History").locator('[data-column="Order"] code');
+    await orderLinks.first().waitFor();
+    for (const id of await orderLinks.evaluateAll((codes) => codes.map((code) => String(code.getAttribute("title"))))) {
+      await tab.searchFor(id);
+      await tab.getSection("Outputs when saved").getByRole("link").click();
+      await expectTaintedReceipt(quantity);
+    }
+    assert.deepEqual(tab.errors, []);
   });
-  await tab.page.route(new RegExp(`/v1/receipts/${slotKey}`), async (route) => {
-    const response = await route.fetch({ url: route.request().url().replace(slotKey, id) });
-    await route.fulfill({ json: { ...(await response.json()), slot_key: slotKey, kind: "forged/A" } });
-  });
-  await tab.openPage(`exposure/${LEDGERS_BY_LIE.double_spend}`);
-  await Promise.all([tab.page.waitForRequest(new RegExp(`${slotKey}/history`)), tab.page.locator(`a[href*="${slotKey}"]`).click()]);
-  await tab.waitForText("of forged/A");
-  await tab.waitForText("has several records with this ID");
-  await Promise.all([tab.page.waitForRequest(new RegExp(`${slotKey}/proof`)), tab.downloadFile("Download proof")]);
-  await tab.page.unrouteAll({ behavior: "ignoreErrors" });
+}
+
+test("the exposure gives a forgery's slot key", () => {
+  /** @type {{receipts: Receipt[]}} */
+  const { receipts } = profile.runCommand("exposure", LEDGERS_BY_LIE.shared_ids);
+  assert.deepEqual(receipts.flatMap((row) => (row.slot_key ? [row.quantity] : [])).sort(), ["1000", "2000"]);
+});
+
+test("the history of a tainted copy's part leads to that copy, and omits the real one's sales", async () => {
+  await openExposedReceipt("3 g");
+  const history = tab.getSection("History");
+  await history.locator("table").waitFor();
+  assert.equal(await history.locator("tr", { hasText: "issued" }).count(), 1);
+  assert.doesNotMatch(await history.innerText(), /transfer from Baltimore/);
+  // The first row is the issuance, from which the ledgers' records lead to the real copy.
+  await history.locator('[data-column="Other receipts"] a').first().click();
+  await tab.waitForText("This receipt was split or merged");
+  await tab.waitForText("This is the one at Chicago.");
+  await tab.getSection("Successors, as created").getByRole("cell", { name: "3 g", exact: true }).waitFor();
+  assert.doesNotMatch(await history.innerText(), /transfer from Baltimore/);
   assert.deepEqual(tab.errors, []);
+});
+
+test("a link to a copy without a record does not pass for the real receipt", async () => {
+  await openExposedReceipt("1 g");
+  await tab.page.goto(tab.page.url().replace(/-\d+\//, "-1/"));
+  await tab.waitForText("This is not the receipt that you opened.");
 });

@@ -26,6 +26,7 @@ interface Receipt {
   moved_to?: number;
   open_order_id?: string;
   slot_key?: string;
+  variant?: number;
   warrant?: { number: string; attributes?: { name: string; value: string }[] };
 }
 
@@ -33,7 +34,7 @@ interface Outcome {
   outcome: "SAVED" | "REFUSED" | "PENDING";
   order_id: string;
   reason: string;
-  recorded?: boolean;
+  unknown_id?: boolean;
   receipts: Receipt[];
 }
 
@@ -66,6 +67,7 @@ interface HistoryPage extends Page {
   retired_ledgers?: number[];
   retired_steps?: RetiredStep[];
   truncated: boolean;
+  copies: Record<string, { ledger: number; variant?: number }>;
   last_state?: Receipt;
   successors?: Receipt[];
 }
@@ -135,7 +137,7 @@ interface ExposurePage extends Page {
   ledger: number;
   receipt_count: number;
   totals_by_kind: (Total & { class: string })[];
-  receipts: { id: string; class: string; kind: string; quantity: string; owner_address: string; controller: number }[];
+  receipts: { id: string; class: string; kind: string; quantity: string; owner_address: string; controller: number; variant: number }[];
 }
 
 // The console's own types.
@@ -156,6 +158,8 @@ interface Copy {
   /** Selects this record at ledger, if that has several under its ID. */
   slotKey?: string;
   hasOtherCopy?: boolean;
+  /** The copy that a link named has no record, so receipt is the result of a search. */
+  isSubstitute?: boolean;
 }
 
 /** A loaded page. */
