@@ -1,3 +1,96 @@
 # Where the time goes
 
 The [phase report](../docs/benchmarking.md#where-the-time-goes) of the standard workload at full size, before and after each large change.
+
+## The protocol of `877c948`
+
+That binary records no phases. The tables are from `64a91a2f`, which adds the recording and changes nothing else in a replica or the SDK. It alternated with
+`877c948` three times on a 32-core AMD EPYC virtual machine, with 40 ledgers and 20 million receipts. No operation failed, and no view changed.
+
+```sh
+bin/measure -phases phases -receipts 20000000 -seed 1 idle-chain:sales=20 steady:rate=30000,seconds=45  # 877c948: no -phases
+```
+
+| | `877c948` | `64a91a2f`, recording |
+|---|---|---|
+| Transfer p50, ms | 291; 287; 279 | 279; 291; 283 |
+| Transfer p99, ms | 1,008; 786; 705 | 705; 729; 705 |
+| Transfers/s until the last one finished | 28,689; 28,624; 28,741 | 28,678; 28,718; 28,899 |
+| CPU per transfer, µs | 657; 637; 646 | 640; 656; 649 |
+| Idle chain of 20 sales, ms per hop | 593; 579; 574 | 580; 576; 579 |
+
+The cost of the recording is below the spread of these runs.
+
+### Orders
+
+This is the third run, whose mean lay between the other two. All 21,340 sampled orders were traced, and their p99 of 731 ms is 4% above that of all orders.
+Times are in ms. The last column is the idle chain.
+
+| Phase | Orders, % | p50 | p99 | Mean | Mean of slowest 1% | Limit | Idle p50 |
+|---|---|---|---|---|---|---|---|
+| client | 100 | 3.3 | 7.4 | 3.4 | 3.1 | 0 | 0.1 |
+| source transit | 100 | 13 | 38 | 14 | 13 | 0.2 | 0.3 |
+| source pool | 100 | 22 | 61 | 24 | 26 | 0 | 0 |
+| source block | 100 | 13 | 31 | 14 | 13 | 0.5 | 2.7 |
+| reserve hold | 55 | 0.5 | 2.8 | 0.4 | 0.8 | 0 | 0.1 |
+| reserve transit | 55 | 26 | 63 | 14 | 28 | 0.1 | 0.1 |
+| reserve pool | 55 | 0 | 33 | 0.8 | 0.9 | 0 | 0 |
+| reserve block | 55 | 12 | 32 | 7.3 | 6.3 | 0.3 | 3.4 |
+| destination hold | 100 | 0.5 | 2.9 | 0.7 | 0.6 | 0 | 0.1 |
+| destination transit | 100 | 26 | 62 | 26 | 30 | 0.1 | 0.8 |
+| destination pool | 100 | 0 | 32 | 1.4 | 7.8 | 0 | 0.2 |
+| destination block | 100 | 13 | 31 | 14 | 8 | 0.5 | 3.3 |
+| register hold | 86 | 0.6 | 258 | 9.8 | 239 | 0 | 102 |
+| register transit | 86 | 20 | 60 | 19 | 9.7 | 0.1 | 0.2 |
+| register pool | 86 | 0 | 44 | 1.8 | 27 | 0 | 0 |
+| register block | 86 | 12 | 31 | 12 | 7.7 | 0.5 | 3.3 |
+| outcome | 100 | 121 | 382 | 118 | 468 | 0.2 | 461 |
+| **total** | 100 | **280** | **731** | **280** | **888** | **2.4** | **581** |
+
+The limit counts no computing and no queueing. A block is two syncs of 0.2 ms and four messages of 0.03 ms, the fastest in the run, and a transit is the fastest on its link.
+The mean is 117 times that. It consists of:
+
+| Part | ms | What it is |
+|---|---|---|
+| The outcome | 118 | The issuer's held acknowledgement, the destination's block that records it, and the client's polls and registry query |
+| Transits between ledgers, and pools | 87 | Mostly the wait for each ledger's next block. A leader leaves small frames unread until then, so it shows as transit. |
+| Blocks | 47 | About 13 ms each, against 3 ms when idle |
+| The client, and the transit to the source | 17 | The report does not separate the SDK's send queue from the leader's input queue. |
+| Holds | 11 | Almost all of it is the `Settle`, on channels without other urgent messages. |
+
+### Machine and replicas
+
+| | Computing, % | Kernel, % | Disk wait, % | Idle, % | Sending, % | Disk busy, % | Mean sync, ms | Written MiB/s | Sent MiB/s |
+|---|---|---|---|---|---|---|---|---|---|
+| First run | 47 | 12 | 5.8 | 35 | 4.1 | 80 | 0.9 | 281 | 187 |
+| Second run | 47 | 13 | 8.5 | 32 | 4 | 82 | 2 | 283 | 183 |
+| Third run | 49 | 12 | 6 | 33 | 4.1 | 82 | 1 | 293 | 190 |
+
+These percentages are of the 30 cores to which the ticks of `/proc/stat` summed. The report now counts the missing two as busy, which would add about 2.5 points to computing and kernel.
+The processes' own counters give 18.8 busy cores. At 649 µs per transfer, 32 cores allow 49,000/s. [The roofline](roofline.md) estimated 160 µs for the fast path.
+
+| Replica, in % of one thread | Computing | Kernel | Sending | Syncing | CPU wait | Input wait | Sent MiB/s |
+|---|---|---|---|---|---|---|---|
+| 0/0, the busiest leader | 55 | 8.4 | 5.5 | 2.2 | 21 | 47 | 20 |
+| 0/2 | 46 | 5.4 | 0.5 | 2.2 | 16 | 54 | 0 |
+| 0/3 | 42 | 4.7 | 0.5 | 2.2 | 17 | 58 | 0 |
+
+A third of the machine is idle, and even the busiest event loop waits for half of the time. Orders mostly wait for timers, so the coordination has to change first.
+
+### The slowest 1%
+
+They waited for others. Of their 608 ms above the mean, 350 are in the outcome and 229 in the hold of the `Settle`. In each run, the three largest parts were outcomes at
+issuers among ledgers 29 to 38, whose quiet channels have no urgent message to carry the held ones. Their blocks were faster than the mean, and at most 11% of them fell
+into any 2 s. So no machine or fault caused them, although the second run had 2 s with a mean sync of 8.7 ms, and a block p99 of 67 ms.
+
+## How the report is measured
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| What is a phase? | Leaders record the order ID and the sender's block of each sampled input, and the report follows them back from the outcome. | A timestamp in each ledger rule would not survive the next protocol, and would put a clock into execution. |
+| Which orders? | One in 64, by the last byte of the ID. `--sample-all` varies the deadline until the ID is sampled. | A rate that the recorder sets would let an unauthenticated request change a replica. A flag in the order would change signed formats. |
+| What is disclosed? | A truncated hash of the ID, and only with `profiling` | Records on `/metrics` would show every production ledger's trade routes and times. |
+| What is a link's limit? | Its fastest transit, or that of a detour, which may pass through a load generator | Each link's own fastest transit was 5 ms on loopback in a run with 141 samples, because all had waited for a block. |
+| Why were orders slow? | The excess by phase, each with its worst ledger | The first version ranked pairs of phase and ledger. It showed three outcomes of about 30 ms, and missed the holds. |
+
+None of the rejected options in the first three rows was built.

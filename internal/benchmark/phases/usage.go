@@ -116,7 +116,7 @@ func (w *usageWindow) sumReplicas(name string) (sum float64) {
 
 func (w *usageWindow) buildMachineUsage() MachineUsage {
 	machine := w.machine
-	// Linux measures idle time exactly, but samples user and system time at its ticks, which missed a tenth of it under load.
+	// Linux measures idle time exactly, but only samples user and system time at its ticks, which undercounts them.
 	cpuSeconds := machine["capacity"]
 	busyFactor := max(cpuSeconds-machine["idle"]-machine["steal"], 0) / max(machine["user"]+machine["system"], 1.0/ticksPerSecond)
 	convertPercent := func(seconds float64) float64 { return computeRatio(100*seconds, cpuSeconds) }
