@@ -17,7 +17,12 @@ type application struct{ *Replica }
 
 func (a application) Send(to uint8, frame []byte) { a.loop.SendToPeer(to, frame) }
 
-func (a application) StartTask(task *eventloop.Task) { a.loop.StartTask(task) }
+func (a application) StartTask(task *eventloop.Task) {
+	if task.Stage == eventloop.LogStage {
+		a.idleSyncAt = a.loop.Now().Add(idleSyncDelay) // On a slow disk, it would otherwise delay this block's commit.
+	}
+	a.loop.StartTask(task)
+}
 
 func (a application) RunInBackground(work, done func()) { a.loop.RunInBackground(work, done) }
 

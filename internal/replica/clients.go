@@ -17,9 +17,24 @@ func (r *Replica) HandleClientRequests(now clock.Reading, client session.Client,
 	if r.repair != nil {
 		refuseOutcomeRequests(from, batch, r.repair.CheckReady())
 	}
-	for _, entry := range batch.Submits {
+	// A remainder of the batch retains all of its memory.
+	sizeBytes := batch.SizeVT()
+	if r.loop.IsExecuting() && !r.pool.ReadsTablesOnSubmit() && !r.memoryGuard.ReadsTablesOnAdmission() {
+		// Their signatures are then verified during the execution.
+		r.handleSubmits(from, batch.Submits)
+		batch = &api.RequestBatch{Watches: batch.Watches, Reads: batch.Reads, Queries: batch.Queries}
+	}
+	r.loop.RunWithTables(sizeBytes, func() { r.handleEntries(from, batch) })
+}
+
+func (r *Replica) handleSubmits(from *session.Session, entries []*api.Submit) {
+	for _, entry := range entries {
 		r.pool.HandleSubmit(session.Reply{Session: from, Tag: entry.Tag}, entry.Request)
 	}
+}
+
+func (r *Replica) handleEntries(from *session.Session, batch *api.RequestBatch) {
+	r.handleSubmits(from, batch.Submits)
 	r.watches.HandleWatches(from, batch.Watches)
 	for _, entry := range batch.Reads {
 		r.queries.HandleRead(session.Reply{Session: from, Tag: entry.Tag}, entry.ReceiptIds)
@@ -38,8 +53,10 @@ func (r *Replica) HandleClientRequests(now clock.Reading, client session.Client,
 
 // HandleClientClose forgets a client stream. Its submitted requests stay pending.
 func (r *Replica) HandleClientClose(client session.ClientID) {
-	r.sessions.CloseSession(client)
-	r.queries.EndSubscription(client)
+	r.loop.RunWithTables(0, func() {
+		r.sessions.CloseSession(client)
+		r.queries.EndSubscription(client)
+	})
 }
 
 // refuseOutcomeRequests responds to the submits and watches of batch and removes them.

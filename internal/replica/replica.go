@@ -88,13 +88,21 @@ type Replica struct {
 // HandlePeerMessage records a frame from an authenticated replica, and keeps it.
 func (r *Replica) HandlePeerMessage(now clock.Reading, from proof.ReplicaID, frame []byte) {
 	r.loop.SetTime(now)
-	if r.loop.Err() != nil || len(frame) == 0 || from == r.config.ID || from.Index >= proof.ReplicaCount {
+	if len(frame) == 0 || from == r.config.ID || from.Index >= proof.ReplicaCount {
 		return
 	}
+	if frame[0] == FrameConsensus {
+		r.routeFrame(from, frame)
+		return
+	}
+	r.loop.RunWithTables(len(frame), func() { r.routeFrame(from, frame) })
+}
+
+func (r *Replica) routeFrame(from proof.ReplicaID, frame []byte) {
 	kind, body := frame[0], frame[1:]
 	announcement, isAnnouncement := bytes.CutPrefix(frame, announcementPrefix)
 	switch {
-	case r.repair != nil && kind != FrameSnapshot:
+	case r.loop.Err() != nil, r.repair != nil && kind != FrameSnapshot:
 	case kind == FrameDelivery:
 		r.handleDelivery(from, body)
 	case kind == FrameDetection && !isAnnouncement:
@@ -106,7 +114,7 @@ func (r *Replica) HandlePeerMessage(now clock.Reading, from proof.ReplicaID, fra
 	case isAnnouncement:
 		r.upgrader.HandleAnnouncement(from.Index, announcement)
 	case kind == FrameConsensus:
-		r.core.HandleMessage(now, from.Index, body)
+		r.core.HandleMessage(r.loop.Reading(), from.Index, body)
 	case kind == FrameRequests:
 		r.pool.HandleForwardedRequests(from.Index, body)
 	case kind == FrameStorageShortage:
@@ -156,13 +164,36 @@ func (r *Replica) Advance(now clock.Reading) (next clock.Instant, err error) {
 		next = r.advanceRepair()
 		return next, r.loop.Err()
 	}
-	r.updateLedgerTimer()
+	if r.loop.DefersEvents() {
+		// The vote that waits for the execution goes ahead of the events that have waited for it.
+		r.tickConsensus()
+	}
+	if r.loop.IsExecuting() {
+		r.pool.StartVerification()
+		return r.core.NextTimer(), r.loop.Err()
+	}
+	r.loop.RunDeferredEvents()
 	r.advanceRecovery()
-	r.core.SuspendPrepares(r.detector.CheckReady())
-	r.loop.Halt(r.core.Tick(now))
+	r.tickConsensus()
 	if r.loop.Err() != nil {
 		return clock.Never, r.loop.Err()
 	}
+	next = r.advanceComponents()
+	r.loop.StartQueuedExecution()
+	return next, r.loop.Err()
+}
+
+// tickConsensus reads the tables only once it has waited for the execute stage.
+func (r *Replica) tickConsensus() {
+	if r.loop.Err() == nil {
+		r.updateLedgerTimer()
+		r.core.SuspendPrepares(r.detector.CheckReady())
+		r.loop.Halt(r.core.Tick(r.loop.Reading()))
+	}
+}
+
+// advanceComponents takes the steps that follow those of consensus, and returns when the next is due.
+func (r *Replica) advanceComponents() (next clock.Instant) {
 	r.followView()
 	r.maybeProtectReserve()
 	// Results of a commit leave before the work on the next block starts.
@@ -176,7 +207,7 @@ func (r *Replica) Advance(now clock.Reading) (next clock.Instant, err error) {
 	r.maybeAdmitArrivals()
 	r.watches.StartLookups()
 	r.flushResponses()
-	return min(next, r.pool.NextAdmissionTime(), r.queries.NextServeTime(), r.core.NextTimer()), r.loop.Err()
+	return min(next, r.pool.NextAdmissionTime(), r.queries.NextServeTime(), r.core.NextTimer())
 }
 
 // followView hands pending input to the leader of a new view.

@@ -57,8 +57,9 @@ type Status struct {
 	Channel   channel.Counters   `json:"-"`
 }
 
-// Status returns the current status in constant time.
+// Status returns the current status in constant time, once the execute stage is idle.
 func (r *Replica) Status() Status {
+	r.loop.WaitForExecution()
 	status := Status{
 		Ready: true, Leader: r.core.IsLeader(), Recovering: r.core.IsRecovering(), View: r.core.View(),
 		Height: r.engine.CommittedHeight(), BlockTime: r.engine.CommittedTime(),
@@ -123,6 +124,7 @@ type Statistics struct {
 
 // Statistics returns the current sizes, in time linear in the number of ledgers.
 func (r *Replica) Statistics() Statistics {
+	r.loop.WaitForExecution()
 	return Statistics{
 		Records: r.engine.Ledger().CountRecords(), Channels: r.queries.ListChannelBacklogs(),
 		FaultyLedgerCount: r.engine.Ledger().FaultyLedgers().Len(), SnapshotHeight: r.store.SnapshotHeight(),

@@ -27,6 +27,21 @@ func (c *Core) isChecking() bool {
 	return c.round.afterCheck != nil || c.stages[eventloop.CheckStage].isBusy()
 }
 
+// executeDuringCheck calls check. It first decodes a large block and starts its execution, which
+// assumes all parts to be valid, so that it overlaps their check, the lock's round trip and the sync.
+func (c *Core) executeDuringCheck(block *Block, check func(*Block)) {
+	if !c.isLarge(block) {
+		check(block)
+		return
+	}
+	c.checkParts(block, 0, AllParts, func(isWellFormed bool) {
+		if isWellFormed {
+			c.maybeExecuteBeforeLock(block)
+		}
+		check(block)
+	})
+}
+
 // checkParts tells next whether parts of block are valid.
 func (c *Core) checkParts(block *Block, parts, assumedParts PartSet, next func(isValid bool)) {
 	var isValid bool

@@ -33,9 +33,7 @@ type node struct {
 	core        *Core // nil while stopped
 	clockOffset time.Duration
 	isLiar      bool
-	// holdsStageTasks keeps runFor from ending the tasks of the node.
-	holdsStageTasks bool
-	err             error
+	err         error
 }
 
 // cluster runs the Cores of one ledger and checks agreement and signatures.
@@ -160,7 +158,7 @@ func (n *node) endStageTask(index int) {
 
 func (c *cluster) endStageTasks() {
 	for _, n := range c.nodes {
-		for !n.holdsStageTasks && len(n.application.stageTasks) > 0 {
+		for len(n.application.stageTasks) > 0 {
 			n.endStageTask(0)
 		}
 	}

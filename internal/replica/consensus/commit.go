@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -70,25 +71,33 @@ func (c *Core) findBlock(hash proof.Hash) *Block {
 }
 
 func (c *Core) executeBlock(block *Block) {
-	if c.beginExecution(block) {
-		c.executed, c.executedHeader = block, c.application.ExecuteBlock(block)
+	c.startExecution(block)
+	if s := &c.stages[eventloop.ExecuteStage]; s.isBusy() {
+		c.measureWork()
+		s.finishTask()
 	}
 }
 
-// beginExecution reverts any other block, and reports false if block is already executed.
-func (c *Core) beginExecution(block *Block) bool {
-	if c.executed != nil && c.executed.Hash() == block.Hash() {
-		return false
+// startExecution reverts any other block, and executes block on the execute stage unless it has done so.
+func (c *Core) startExecution(block *Block) {
+	hash := block.Hash()
+	if c.executed != nil && c.executed.Hash() == hash {
+		return
 	}
-	c.measureWork()
 	c.RevertExecution()
-	return true
+	c.executed = block
+	// The task reads a copy, because the end of a check writes to block.
+	private := *block
+	var header proof.Header
+	c.runOnStage(eventloop.ExecuteStage, block, func() { header = c.application.ExecuteBlock(&private) }, func() { c.executedHeader = header })
 }
 
 // RevertExecution reverts the uncommitted block, if one is executed. The Core
 // executes it again when it needs the result.
 func (c *Core) RevertExecution() {
 	if c.executed != nil {
+		c.measureWork()
+		c.stages[eventloop.ExecuteStage].finishTask()
 		c.executed = nil
 		c.counters.BlocksReverted++
 		c.application.RevertBlock()

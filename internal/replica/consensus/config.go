@@ -61,7 +61,8 @@ type Application interface {
 	// valid too, until the Core clears Block.Decoded, as it does after a false result.
 	CheckParts(block *Block, parts PartSet) bool
 	// ExecuteBlock applies block tentatively, with or without an earlier
-	// CheckBlock. The header's InputsDigest must be block.Hash().
+	// CheckBlock. The header's InputsDigest must be block.Hash(). In a task of the execute stage,
+	// it may run beside CheckParts of the same block, StartTask, RunInBackground and OldestPendingTime.
 	ExecuteBlock(block *Block) proof.Header
 	// DecodeAhead calls commitNext once for each of blocks, which are consecutive,
 	// until it returns false. Meanwhile it may decode the later ones for ExecuteBlock.

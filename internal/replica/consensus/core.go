@@ -41,7 +41,7 @@ type Core struct {
 	// lock and lockedBlock are of the last vote above the committed block. The log stage may still be syncing them.
 	lock        *Lock
 	lockedBlock *Block
-	// executed is the block in Application's open transaction.
+	// executed is the block in Application's open transaction. executedHeader is valid once the execute stage is idle.
 	executed       *Block
 	executedHeader proof.Header
 	// unsyncedBytes counts blocks committed without a vote since the last sync.

@@ -84,7 +84,7 @@ func (c *Core) preparePartially(block *Block) {
 	interval := min(c.timers.elapsed-c.timers.lastCommit, maxPartialBlockInterval)
 	timeout := minPartialTimeout + time.Duration(len(block.Payload))*partialTimeoutPerByte + interval/partialIntervalDivisor
 	c.round.partlyChecked, c.round.partialDeadline = block, c.timers.elapsed+timeout
-	c.executeIfSmall(block)
+	c.maybeExecuteBeforeLock(block)
 }
 
 // getPartialDeadline returns when a follower stops waiting for a partial lock.

@@ -1,5 +1,7 @@
 package consensus
 
+import "time"
+
 // largeFrameBytes is the size from which a repeated frame can congest a link.
 // In a slow start, a quarter of the congestion window can.
 const largeFrameBytes = 64 << 10
@@ -12,15 +14,21 @@ type transferState struct {
 	isProposalInFlight, isFetchInFlight bool
 	// ping is the Status.Challenge that follows them. It is even, unlike that of a start.
 	ping uint64
+	// checkEnd is until when the peer may be checking the proposal, after its reply has shown that to have arrived.
+	checkEnd time.Duration
 }
 
 // renewPing makes the replies to earlier pings obsolete.
 func (t *transferState) renewPing() { t.ping += 2 }
 
-func (t *transferState) recordResponse(response uint64) {
-	if response == t.ping {
-		t.isProposalInFlight, t.isFetchInFlight = false, false
+func (t *transferState) recordResponse(response uint64, now time.Duration) {
+	if response != t.ping {
+		return
 	}
+	if t.isProposalInFlight {
+		t.checkEnd = now + 2*maxStageDuration // Decoding and verification are two tasks.
+	}
+	t.isProposalInFlight, t.isFetchInFlight = false, false
 }
 
 func (c *Core) sendPing(to uint8) {
@@ -40,12 +48,13 @@ func (c *Core) sendProposal(to uint8) {
 
 // resendProposal sends a ping instead while the last copy may be in flight.
 func (c *Core) resendProposal(to uint8) {
-	if c.peers[to].transfer.isProposalInFlight {
+	switch transfer := &c.peers[to].transfer; {
+	case transfer.isProposalInFlight:
 		c.sendPing(to)
-		return
+	case c.timers.elapsed >= transfer.checkEnd:
+		c.counters.Resends++
+		c.sendProposal(to)
 	}
-	c.counters.Resends++
-	c.sendProposal(to)
 }
 
 // requestBlocks sends a ping instead while the last response may be in flight.

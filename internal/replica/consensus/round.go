@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -104,7 +105,7 @@ func (c *Core) maybePropose(hasInput bool) {
 	}
 	c.postponeResend()
 	if lock == nil && len(block.Payload) >= c.options.PartialCheckBytes {
-		c.checkOwnProposal(block)
+		c.executeDuringCheck(block, c.checkOwnProposal)
 	} else {
 		c.prepareBlock(block)
 	}
@@ -152,10 +153,13 @@ func (c *Core) maybePrepare() {
 		return
 	}
 	c.RevertExecution()
-	if c.expectsPartialLock(proposal.Block) {
-		c.checkOwnPart(proposal.Block)
-	} else {
-		c.prepareIfValid(proposal.Block)
+	switch block := proposal.Block; {
+	case c.expectsPartialLock(block):
+		c.executeDuringCheck(block, c.checkOwnPart)
+	case c.isLarge(block):
+		c.executeDuringCheck(block, func(block *Block) { c.checkRemainingParts(block, AllParts) })
+	default:
+		c.prepareIfValid(block)
 	}
 }
 
@@ -208,14 +212,13 @@ func (c *Core) syncParent() {
 func (c *Core) prepareBlock(block *Block) {
 	c.addOwnSignature(&c.round.prepares, c.domain.PrepareDigest(c.state.View, block.Height, block.Hash()))
 	c.sendMessage(c.Leader(), &Prepare{RoundSignature: c.getOwnSignature(&c.round.prepares)})
-	c.executeIfSmall(block)
+	c.maybeExecuteBeforeLock(block)
 }
 
-// executeIfSmall leaves a large block to maybeVote. After a timeout it waits for the
-// lock too, since no second timeout would revert a block that the leader abandons.
-func (c *Core) executeIfSmall(block *Block) {
-	if !c.isLarge(block) && !c.hasTimedOut() {
-		c.executeBlock(block)
+// maybeExecuteBeforeLock does nothing after a timeout, since no second timeout would revert a block that the leader abandons.
+func (c *Core) maybeExecuteBeforeLock(block *Block) {
+	if !c.hasTimedOut() {
+		c.startExecution(block)
 	}
 }
 
@@ -270,13 +273,13 @@ func (c *Core) maybeVote() {
 	if !c.isOfCurrentRound(c.lock) || c.hasSigned(&c.round.votes) || c.err != nil {
 		return
 	}
-	c.executeBlock(c.lockedBlock)
+	c.startExecution(c.lockedBlock)
 	if block := c.executed; !c.lock.IsPartial && block.assumedParts != 0 {
 		// Only a partial lock vouches for the parts that the execution has assumed to be valid.
 		c.checkParts(block, block.assumedParts, 0, func(bool) { c.maybeVote() })
 		return
 	}
-	if !c.hasSyncedLock() {
+	if !c.hasSyncedLock() || c.stages[eventloop.ExecuteStage].isBusy() {
 		return
 	}
 	if !c.hasPrepared() {

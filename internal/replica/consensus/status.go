@@ -39,7 +39,7 @@ func (c *Core) handleStatus(from uint8, status *Status) {
 	if !c.isBehind() {
 		c.fetch.failed &^= 1 << from
 	}
-	sender.transfer.recordResponse(status.Response)
+	sender.transfer.recordResponse(status.Response, c.timers.elapsed)
 	c.recordPingResponse(from, status.Response)
 	c.recordJoin(from, status)
 	c.recordStartAnswer(from, status)

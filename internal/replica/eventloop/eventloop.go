@@ -5,6 +5,7 @@ package eventloop
 import (
 	"cmp"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/proof"
@@ -27,14 +28,15 @@ type Host interface {
 	RunOnStage(stage Stage, work func(), done func(now clock.Reading))
 }
 
-// Loop is the event loop of one replica. Only ID, Logger and the methods that
+// Loop is the event loop of one replica. Only ID, Logger, Halt, Err and the methods that
 // run parallel work are safe on other threads.
 type Loop struct {
-	id     proof.ReplicaID
-	logger *slog.Logger
-	host   Host
-	now    clock.Reading
-	err    error
+	id        proof.ReplicaID
+	logger    *slog.Logger
+	host      Host
+	now       clock.Reading
+	err       atomic.Pointer[error]
+	execution executionState
 }
 
 // New returns the Loop of replica id. logger may be nil.
@@ -62,17 +64,22 @@ func (l *Loop) WallTime() receipt.Timestamp { return l.now.Wall }
 
 // Halt stops the replica permanently, unless cause is nil.
 func (l *Loop) Halt(cause error) {
-	if l.err == nil {
-		l.err = cause
+	if cause != nil {
+		l.err.CompareAndSwap(nil, new(cause))
 	}
 }
 
 // Err returns the first cause of a halt, or nil.
-func (l *Loop) Err() error { return l.err }
+func (l *Loop) Err() error {
+	if cause := l.err.Load(); cause != nil {
+		return *cause
+	}
+	return nil
+}
 
 // Send is Host.Send, except that a halted replica sends nothing.
 func (l *Loop) Send(to proof.ReplicaID, frame []byte) {
-	if l.err == nil {
+	if l.Err() == nil {
 		l.host.Send(to, frame)
 	}
 }
@@ -93,6 +100,11 @@ func (l *Loop) BroadcastFrame(frame []byte) {
 
 // RunInBackground calls work on any thread, and then done as a new event, even after a halt.
 func (l *Loop) RunInBackground(work, done func()) {
+	l.RunWithoutTables(work, func() { l.RunWithTables(0, done) })
+}
+
+// RunWithoutTables is RunInBackground for a done that reads no table, and so need not wait for the execute stage.
+func (l *Loop) RunWithoutTables(work, done func()) {
 	l.host.RunInBackground(work, func(now clock.Reading) {
 		l.SetTime(now)
 		done()

@@ -13,10 +13,11 @@ type Stage uint8
 const (
 	CheckStage Stage = iota
 	LogStage
+	ExecuteStage
 	StageCount
 )
 
-func (s Stage) String() string { return [StageCount]string{"check", "log"}[s] }
+func (s Stage) String() string { return [StageCount]string{"check", "log", "execute"}[s] }
 
 // Task is the work of a stage, whose result the event loop can poll or wait for.
 type Task struct {
@@ -43,7 +44,15 @@ func (t *Task) Wait() {
 // IsDone reports whether the event loop may use the results of the work.
 func (t *Task) IsDone() bool { return t.isDone }
 
-// StartTask runs task on another thread. Its end is an event.
+// StartTask runs task on another thread. Its end is an event. A task of the execute stage waits for StartQueuedExecution.
 func (l *Loop) StartTask(task *Task) {
+	if task.Stage == ExecuteStage {
+		l.execution.queued = task
+		return
+	}
+	l.runOnStage(task)
+}
+
+func (l *Loop) runOnStage(task *Task) {
 	l.host.RunOnStage(task.Stage, task.Run, func(clock.Reading) { task.Wait() })
 }

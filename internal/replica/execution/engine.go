@@ -40,7 +40,7 @@ type Config struct {
 }
 
 // Engine holds the committed state and at most one executed, uncommitted block.
-// Unless a method says otherwise, only the event loop calls it.
+// Unless a method says otherwise, only the event loop calls it, or a task of the execute stage in its stead.
 type Engine struct {
 	loop   *eventloop.Loop
 	config Config

@@ -114,9 +114,12 @@ func (g *Guard) checkMemory() {
 	}
 }
 
+// ReadsTablesOnAdmission reports whether CheckAdmission may call the Ledger.
+func (g *Guard) ReadsTablesOnAdmission() bool { return len(g.announcements) > proof.MaxFaultyReplicas }
+
 // CheckAdmission returns why an unverified request is shed.
 func (g *Guard) CheckAdmission(encodedRequest []byte) error {
-	if len(g.announcements) <= proof.MaxFaultyReplicas {
+	if !g.ReadsTablesOnAdmission() {
 		return nil
 	}
 	growth := g.config.Ledger.ComputeGrowth(encodedRequest)

@@ -57,7 +57,7 @@ func (p *Pool) appendArrival(entry arrival) {
 // calls it earlier, as it proposes, so that it verifies signatures in one batch.
 func (p *Pool) NextAdmissionTime() clock.Instant {
 	switch {
-	case len(p.arrivals) == 0 || p.isVerifying:
+	case len(p.arrivals) == 0 || len(p.verifying) > 0:
 		return clock.Never
 	case p.hasBackgroundBatch() || !p.config.Consensus.IsLeader():
 		return p.loop.Now()
@@ -79,38 +79,55 @@ func (p *Pool) hasBackgroundBatch() bool {
 
 // IsVerifyingArrivalBefore reports whether a request that arrived before limit is being verified in the background.
 func (p *Pool) IsVerifyingArrivalBefore(limit clock.Instant) bool {
-	return p.isVerifying && p.arrivals[0].arrivedAt < limit
+	return len(p.verifying) > 0 && p.verifying[0].arrivedAt < limit
 }
 
 // AdmitArrivals verifies the arrivals and moves the new ones to the queue: a small batch at once, and a large
 // one in a later event. It does nothing while a batch is in the background, so that requests keep their order.
 func (p *Pool) AdmitArrivals() {
-	if len(p.arrivals) == 0 || p.isVerifying {
+	p.StartVerification()
+	if len(p.arrivals) > 0 && len(p.verifying) == 0 {
+		batch := p.takeBatch()
+		p.admitVerified(batch, p.verifyBatch(batch))
+	}
+}
+
+// StartVerification is AdmitArrivals for a large batch only. It reads no table.
+func (p *Pool) StartVerification() {
+	if len(p.verifying) > 0 || !p.hasBackgroundBatch() {
 		return
 	}
-	encoded := make([][]byte, p.selectBatch())
-	for index := range encoded {
-		encoded[index] = p.arrivals[index].encoded
-	}
-	if !p.hasBackgroundBatch() {
-		p.admitVerified(p.config.Engine.PrepareRequests(encoded, true))
+	batch := p.takeBatch()
+	if len(batch) == 0 {
 		return
 	}
-	p.isVerifying = true
+	p.verifying, p.batchedCount = batch, p.batchedCount+len(batch)
 	var requests []ledger.PreparedRequest
-	p.loop.RunInBackground(func() { requests = p.config.Engine.PrepareRequests(encoded, true) }, func() {
-		p.isVerifying = false
-		if p.loop.Err() == nil {
-			p.admitVerified(requests)
-		}
+	p.loop.RunWithoutTables(func() { requests = p.verifyBatch(batch) }, func() {
+		p.verifying = nil
+		p.loop.RunWithTables(0, func() {
+			p.batchedCount -= len(batch)
+			if p.loop.Err() == nil {
+				p.admitVerified(batch, requests)
+			}
+		})
 	})
 }
 
-// selectBatch moves the arrivals of the next batch to the front, and returns their number. Each sender's keep their order.
-func (p *Pool) selectBatch() int {
+// verifyBatch is safe on any thread.
+func (p *Pool) verifyBatch(batch []arrival) []ledger.PreparedRequest {
+	encoded := make([][]byte, len(batch))
+	for index := range batch {
+		encoded[index] = batch[index].encoded
+	}
+	return p.config.Engine.PrepareRequests(encoded, true)
+}
+
+// takeBatch removes the arrivals of the next batch. Each sender's keep their order.
+func (p *Pool) takeBatch() []arrival {
 	var deferred []arrival
 	batchBytes := map[sender]int{}
-	p.arrivals = slices.DeleteFunc(p.arrivals, func(entry arrival) bool {
+	batch := slices.DeleteFunc(p.arrivals, func(entry arrival) bool {
 		switch key := entry.getSender(); {
 		case !entry.Session.IsReplica() && !entry.isReverified && p.invalidBudget.isExhausted(key, p.loop.Now()):
 			entry.Session.ChargeMemory(-measureRequest(entry.encoded))
@@ -123,9 +140,8 @@ func (p *Pool) selectBatch() int {
 		}
 		return true
 	})
-	batchSize := len(p.arrivals)
-	p.arrivals = append(p.arrivals, deferred...)
-	return batchSize
+	p.arrivals = append(make([]arrival, 0, max(len(batch), len(deferred))), deferred...)
+	return batch
 }
 
 // ReverifyProofs returns the requests that have a proof to the arrivals, for a new view. A key change, a revocation or
@@ -147,9 +163,9 @@ func (p *Pool) ReverifyProofs() {
 	p.removeRequests(hasProof)
 }
 
-// admitVerified removes the first arrivals, which decode to requests.
-func (p *Pool) admitVerified(requests []ledger.PreparedRequest) {
-	arrivals, pooled := p.arrivals[:len(requests)], make([]pooledRequest, len(requests))
+// admitVerified queues the arrivals that need a block. They decode to requests.
+func (p *Pool) admitVerified(arrivals []arrival, requests []ledger.PreparedRequest) {
+	pooled := make([]pooledRequest, len(requests))
 	for index := range requests {
 		p.config.Ledger.PrefetchDecision(&requests[index].ID)
 	}
@@ -165,7 +181,6 @@ func (p *Pool) admitVerified(requests []ledger.PreparedRequest) {
 		p.byID[requests[index].ID] = &pooled[index]
 	}
 	p.recordForwards(arrivals, requests)
-	p.arrivals = slices.Delete(p.arrivals, 0, len(arrivals))
 	p.forwardRequests()
 	p.updateTimers()
 }

@@ -116,8 +116,10 @@ type Pool struct {
 	config Config
 
 	arrivals []arrival
-	// isVerifying is set while a background task verifies the first arrivals.
-	isVerifying bool
+	// verifying are the earlier arrivals that a background task verifies.
+	verifying []arrival
+	// batchedCount counts those, and the verified ones whose admission waits for the tables.
+	batchedCount int
 	// queue is in order of arrival.
 	queue []*pooledRequest
 	byID  map[receipt.OrderID]*pooledRequest
@@ -156,14 +158,14 @@ func New(loop *eventloop.Loop, config Config) *Pool {
 	return p
 }
 
-// ArrivalCount returns the number of requests that await verification.
-func (p *Pool) ArrivalCount() int { return len(p.arrivals) }
+// ArrivalCount returns the number of requests that await admission.
+func (p *Pool) ArrivalCount() int { return len(p.arrivals) + p.batchedCount }
 
 // QueuedCount returns the number of verified requests that await a block.
 func (p *Pool) QueuedCount() int { return len(p.queue) }
 
 // Len returns the number of all pending requests.
-func (p *Pool) Len() int { return len(p.arrivals) + len(p.queue) }
+func (p *Pool) Len() int { return p.ArrivalCount() + len(p.queue) }
 
 // InvalidCount returns how many requests were refused as invalid.
 func (p *Pool) InvalidCount() uint64 { return p.invalidCount }

@@ -9,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
@@ -128,6 +129,28 @@ func TestLightClientOvertakesBacklog(t *testing.T) {
 	index := slices.IndexFunc(selected, func(request ledger.PreparedRequest) bool { return bytes.Equal(request.Encoded, lightRequest) })
 	if index < 0 || len(selected) != blockdata.MaxRequests {
 		t.Errorf("the light client's request has index %d of %d, expected it in a full block", index, len(selected))
+	}
+}
+
+func TestBatchesAreVerifiedDuringAnExecutionAndAdmittedAfterIt(t *testing.T) {
+	const requestCount = 2 * backgroundBatchSize
+	f := newFixture(t, 0, 64<<20)
+	f.host.Loop.StartTask(eventloop.NewTask(eventloop.ExecuteStage, func() {}))
+	f.host.Loop.StartQueuedExecution()
+	finishExecution := f.host.TakeTasks()[0]
+	for number := range requestCount {
+		f.HandleSubmit(f.client.Reply, f.encodeRead(number))
+		f.StartVerification()
+		f.host.FinishTasks()
+	}
+	if f.QueuedCount() != 0 || f.Len() != requestCount {
+		t.Fatalf("%d of %d requests are queued during the execution, expected 0 of %d", f.QueuedCount(), f.Len(), requestCount)
+	}
+	finishExecution()
+	f.host.Loop.RunDeferredEvents()
+	selected, _ := f.SelectRequests(blockdata.MaxRequestWeight)
+	if len(selected) != requestCount || f.ArrivalCount() != 0 || !bytes.Equal(selected[0].Encoded, f.encodeRead(0)) {
+		t.Errorf("%d requests are selected and %d are arrivals, expected %d in order and 0", len(selected), f.ArrivalCount(), requestCount)
 	}
 }
 

@@ -62,12 +62,15 @@ func (p *Pool) checkLoad(sender *session.Session, encoded []byte) (api.ErrorCode
 	case pendingBytes <= exemptPendingBytes:
 	case limit.isActive && limit.allowance <= 0 && len(p.queue) > 0 && 2*pendingBytes >= p.config.Sessions.MeanPendingBytes():
 		return api.ErrorCode_OVERLOADED, errBacklog
-	case !p.congestedPeers.IsEmpty() && p.congestedPeers.Intersects(p.config.Ledger.ListAwaitedLedgers(encoded)):
+	case p.ReadsTablesOnSubmit() && p.congestedPeers.Intersects(p.config.Ledger.ListAwaitedLedgers(encoded)):
 		return api.ErrorCode_OVERLOADED, errCongested
 	}
 	limit.allowance--
 	return 0, nil
 }
+
+// ReadsTablesOnSubmit reports whether HandleSubmit may call the Ledger.
+func (p *Pool) ReadsTablesOnSubmit() bool { return !p.congestedPeers.IsEmpty() }
 
 // tryUseReserve reports whether a request may be logged despite a shortage of storage, and charges a participant for it.
 func (p *Pool) tryUseReserve(client session.Client, encoded []byte) bool {

@@ -56,10 +56,16 @@ func (h *Host) RunOnStage(_ eventloop.Stage, work func(), done func(now clock.Re
 	h.RunInBackground(work, done)
 }
 
-// FinishTasks runs the queued background tasks, and returns their number.
-func (h *Host) FinishTasks() int {
+// TakeTasks removes the queued background tasks, for the test to run.
+func (h *Host) TakeTasks() []func() {
 	tasks := h.tasks
 	h.tasks = nil
+	return tasks
+}
+
+// FinishTasks runs the queued background tasks, and returns their number.
+func (h *Host) FinishTasks() int {
+	tasks := h.TakeTasks()
 	for _, task := range tasks {
 		task()
 	}

@@ -1,0 +1,53 @@
+package eventloop_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
+	"github.com/tevora-clearing/tessera/internal/testkit/looptest"
+)
+
+type eventRecorder struct{ names []string }
+
+func (r *eventRecorder) newEvent(name string) func() {
+	return func() { r.names = append(r.names, name) }
+}
+
+func (r *eventRecorder) expectEvents(t *testing.T, expected ...string) {
+	t.Helper()
+	if !slices.Equal(r.names, expected) {
+		t.Errorf("events are %q, expected %q", r.names, expected)
+	}
+	r.names = nil
+}
+
+func TestEventsWaitForTheExecutionInOrder(t *testing.T) {
+	host, recorder := looptest.NewHost(), new(eventRecorder)
+	loop := host.Loop
+	loop.RunInBackground(func() {}, recorder.newEvent("result"))
+	loop.RunWithoutTables(func() {}, recorder.newEvent("result without tables"))
+	loop.StartTask(eventloop.NewTask(eventloop.ExecuteStage, recorder.newEvent("execution")))
+	loop.RunWithTables(0, recorder.newEvent("before the start"))
+	loop.StartQueuedExecution()
+	loop.RunWithTables(0, recorder.newEvent("during the execution"))
+	host.FinishTasks()
+	loop.RunWithTables(0, recorder.newEvent("after the execution"))
+	recorder.expectEvents(t, "before the start", "result without tables", "execution")
+
+	loop.RunDeferredEvents()
+	loop.RunWithTables(0, recorder.newEvent("last"))
+	recorder.expectEvents(t, "during the execution", "result", "after the execution", "last")
+}
+
+func TestTooManyDeferredBytesWaitForTheExecution(t *testing.T) {
+	host, recorder := looptest.NewHost(), new(eventRecorder)
+	host.Loop.StartTask(eventloop.NewTask(eventloop.ExecuteStage, recorder.newEvent("execution")))
+	host.Loop.StartQueuedExecution()
+	host.Loop.RunWithTables(10<<20, func() {})
+	recorder.expectEvents(t)
+	host.Loop.RunWithTables(10<<20, func() {})
+	recorder.expectEvents(t, "execution")
+	host.FinishTasks()
+	recorder.expectEvents(t)
+}
