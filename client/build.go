@@ -39,6 +39,8 @@ type Options struct {
 	// one for each. An input that differs fails the build with ErrPreconditionFailed.
 	FromOwners       []receipt.Address
 	ExpectedVersions []uint64
+	// LiteralNumbers issues warrants without CheckWarrantNumbers.
+	LiteralNumbers bool
 }
 
 func (o *Options) computeDeadline() receipt.Timestamp {
@@ -128,6 +130,7 @@ func (c *Client) BuildIssue(ledger label.LedgerID, warrants []message.Warrant, o
 	}
 	request := c.buildRequest(message.Request{Kind: message.RequestIssue, Ledger: ledger, Warrants: warrants}, options)
 	request.buildError = cmp.Or(request.buildError, numberError)
+	request.hasUncheckedNumbers = !options.LiteralNumbers && slices.ContainsFunc(warrants, dependsOnEncoding)
 	return request
 }
 

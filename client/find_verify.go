@@ -121,7 +121,6 @@ func (c *Client) matchesFirstState(ctx context.Context, tombstone *Receipt, stat
 func (c *Client) isRegistered(ctx context.Context, state *receipt.State, answered label.Set) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	digest := state.Digest()
 	responses := callLedgers(state.Backing.Issuers().Intersect(answered), func(issuer label.LedgerID) ([]byte, error) {
 		slots := &c.getSession(issuer).registrySlots
 		if err := slots.acquireSlot(ctx); err != nil {
@@ -130,7 +129,7 @@ func (c *Client) isRegistered(ctx context.Context, state *receipt.State, answere
 		defer slots.releaseSlot()
 		ctx, cancel := context.WithTimeout(ctx, recordGracePeriod)
 		defer cancel()
-		return c.QueryMatching(ctx, issuer, api.QueryRegistration, digest[:])
+		return c.QueryMatching(ctx, issuer, api.QueryRegistration, state.AppendTo(nil))
 	})
 	for range cap(responses) {
 		var isRegistered bool

@@ -30,6 +30,10 @@ func (c *Client) submitRequest(ctx context.Context, request *Request, wasSaved b
 		done(Outcome{OrderID: request.ID}, fmt.Errorf("%w: %w", ErrInvalidRequest, err))
 		return
 	}
+	if request.hasUncheckedNumbers {
+		c.submitAfterNumberCheck(ctx, request, done)
+		return
+	}
 	op := c.newOperation(ctx, request, done)
 	if wasSaved {
 		op.OnOutage = tracking.OutageSkip

@@ -27,7 +27,7 @@ type endpoint struct {
 
 func (g *gateway) listEndpoints() map[string]endpoint {
 	return map[string]endpoint{
-		"POST /v1/issue":    {g.submitOperation(func() wallet.Operation { return new(wallet.Issue) }), mayWrite, ""},
+		"POST /v1/issue":    {g.issueWarrant, mayWrite, "literal_numbers"},
 		"POST /v1/transfer": {g.submitOperation(func() wallet.Operation { return new(wallet.Transfer) }), mayWrite, ""},
 		"POST /v1/merge":    {g.submitOperation(func() wallet.Operation { return new(wallet.Merge) }), mayWrite, ""},
 		"POST /v1/split":    {g.submitOperation(func() wallet.Operation { return new(wallet.Split) }), mayWrite, ""},
@@ -47,7 +47,7 @@ func (g *gateway) listEndpoints() map[string]endpoint {
 		"GET /v1/keys":              {g.listKeys, mayRead, "limit cursor"},
 		"POST /v1/keys":             {g.createKey, mayWrite | mayAccessAllOwners, ""},
 
-		"GET /v1/receipts/{id}":           {g.getReceipt, mayRead, "ledger"},
+		"GET /v1/receipts/{id}":           {g.getReceipt, mayRead, "ledger variant"},
 		"GET /v1/receipts/{id}/history":   {g.getHistory, mayRead, "ledger limit cursor"},
 		"GET /v1/receipts/{id}/proof":     {g.exportProof, mayRead, "ledger"},
 		"POST /v1/proofs/verify":          {g.verifyProof, mayRead, ""},

@@ -14,7 +14,10 @@ paths:
     post:
       operationId: issue
       summary: Issue a receipt for a warrant. Needs the key of the ledger's operator.
-      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Timeout"}]
+      parameters:
+        - {$ref: "#/components/parameters/IdempotencyKey"}
+        - {name: literal_numbers, in: query, description: Accepts a warrant number that differs from an issued one only in non-ASCII characters., schema: {type: boolean, default: false}}
+        - {$ref: "#/components/parameters/Timeout"}
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Issue"}}}}
       responses:
         "200": {$ref: "#/components/responses/Saved"}
@@ -96,7 +99,7 @@ paths:
       parameters:
         - {name: encoding, in: query, description: Applies to a file without a byte-order mark., schema: {type: string, default: utf-8}}
         - {name: decimal, in: query, description: "The decimal mark of a CSV file, if its quantities do not determine it.", schema: {enum: [point, comma]}}
-        - {name: literal_numbers, in: query, description: Accepts a CSV file's ids and warrant numbers that look like formatted numbers or dates., schema: {type: boolean, default: false}}
+        - {name: literal_numbers, in: query, description: "Accepts a CSV file's ids and warrant numbers that look like formatted numbers or dates, and in any file the warrant numbers that /v1/issue accepts with it.", schema: {type: boolean, default: false}}
         - {$ref: "#/components/parameters/Timeout"}
       requestBody:
         required: true
@@ -203,6 +206,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/ReceiptID"}
         - {$ref: "#/components/parameters/Ledger"}
+        - {name: variant, in: query, schema: {$ref: "#/components/schemas/Variant"}}
         - {$ref: "#/components/parameters/Timeout"}
         - {$ref: "#/components/parameters/FailFast"}
       responses:
@@ -527,6 +531,7 @@ components:
       required: [outcome, order_id, reason, receipts]
       properties:
         outcome: {enum: [SAVED, REFUSED, PENDING]}
+        unknown_id: {type: boolean, description: "True if neither a ledger nor the gateway knows this order ID. The outcome holds for exactly that ID, and says nothing about the order that a mistyped one meant."}
         recorded: {type: boolean, description: "False if no ledger has a record of this order ID, which may be mistyped. Absent if that is unknown."}
         order_id: {$ref: "#/components/schemas/OrderID"}
         reference: {type: string, description: Absent if empty.}
@@ -640,6 +645,7 @@ components:
         unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
         moved_to: {$ref: "#/components/schemas/Ledger"}
         open_order_id: {$ref: "#/components/schemas/OrderID"}
+        variant: {$ref: "#/components/schemas/Variant"}
         slot_key: {$ref: "#/components/schemas/SlotKey"}
         warrant: {$ref: "#/components/schemas/Warrant"}
     ProvenReceipt:
@@ -685,6 +691,11 @@ components:
       properties:
         unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+        copies:
+          type: object
+          description: For each receipt ID on this page, the parameters that read the copy which this history concerns.
+          additionalProperties:
+            {type: object, required: [ledger], properties: {ledger: {$ref: "#/components/schemas/Ledger"}, variant: {$ref: "#/components/schemas/Variant"}}}
         last_state: {$ref: "#/components/schemas/Receipt", description: The receipt's latest live state in the events of all pages.}
         successors: {type: array, description: The outputs of the merge or split that consumed the receipt., items: {$ref: "#/components/schemas/Receipt"}}
         retired_ledgers: {$ref: "#/components/schemas/Ledgers"}
@@ -932,6 +943,10 @@ components:
         owner_address: {$ref: "#/components/schemas/Address"}
         controller: {$ref: "#/components/schemas/Ledger"}
         slot_key: {$ref: "#/components/schemas/SlotKey"}
+        variant: {$ref: "#/components/schemas/Variant"}
+    Variant:
+      type: integer
+      description: A checksum of a live receipt's kind and backing. With the parameter `ledger`, it selects that copy among the records of an ID.
     SlotKey:
       type: string
       description: Present if a forgery shares the ID at this ledger. With the parameter `ledger`, it selects this record in place of the ID.

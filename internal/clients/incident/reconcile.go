@@ -195,8 +195,7 @@ func findSuspects(ctx context.Context, c networkClient, cuts networkCut, balance
 			// A retired ledger confirms nothing, so only the issuer's registry tells a real receipt from a void copy.
 			needsRegistry, isRegistered := view.Status.IsLive() && !view.Confirmed && view.Label.Ledgers().Intersects(retired), false
 			if needsRegistry {
-				digest := view.State.Digest()
-				isRegistered, err = queryMatchingJSON[bool](ctx, c, held.issuer, api.QueryRegistration, digest[:])
+				isRegistered, err = queryMatchingJSON[bool](ctx, c, held.issuer, api.QueryRegistration, view.State.AppendTo(nil))
 				if err != nil {
 					return err
 				}

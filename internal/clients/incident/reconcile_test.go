@@ -10,6 +10,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/preimage"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -51,7 +52,7 @@ func (f *fakeNetwork) QueryMatching(ctx context.Context, ledger label.LedgerID, 
 	case auditquery.QuerySettlements:
 		return json.Marshal([]uint64{0})
 	case api.QueryRegistration:
-		return json.Marshal(slices.Contains(f.registered, receipt.Digest(body)))
+		return json.Marshal(slices.Contains(f.registered, preimage.HashEncodedState(body)))
 	default:
 		return f.fakeLedgers.QueryMatching(ctx, ledger, kind, body)
 	}

@@ -35,7 +35,11 @@ func parseLastStep(t *testing.T, author label.LedgerID, sent *message.Message) t
 		t.Fatalf("%v: order ID is %v and error is %v, expected %v", sent.Kind, parsed.OrderID, err, sent.OrderID)
 	}
 	var reloaded transition.Statement
-	reloaded.Reload(author, sent.AppendTo(nil), parsed.OrderID, parsed.Digests())
+	if err := reloaded.Reload(author, sent.AppendTo(nil), parsed.OrderID); err != nil {
+		t.Fatal(err)
+	}
+	reloaded.BuildSteps()
+	reloaded.HashSteps()
 	for index, step := range reloaded.Steps {
 		step.Item = parsed.Steps[index].Item
 		if !reflect.DeepEqual(step, parsed.Steps[index]) {
@@ -125,22 +129,14 @@ func TestQueuedDigestsMatchSingleDigests(t *testing.T) {
 			states[number].Backing = receipt.Backing{{Issuer: otherIssuer, Quantity: 1}}
 		}
 		sent := messagetest.NewMessage(message.KindSettle, states...)
-		for _, parsed.HashedIssuers = range []label.Set{{}, label.NewSet(otherIssuer)} {
-			isDeferred, err := parsed.ParseTransfer(messagetest.Network, messagetest.Destination, sent.AppendTo(nil))
-			if isDeferred {
-				continue
-			}
-			if err != nil || parsed.OrderID != sent.OrderID || len(parsed.Steps) != len(states) {
-				t.Fatalf("%d states: order ID is %v with %d steps and error %v, expected %v", len(states), parsed.OrderID, len(parsed.Steps), err, sent.OrderID)
-			}
-			for index, step := range parsed.Steps {
-				var expected [2]receipt.Digest
-				if parsed.HashedIssuers.IsEmpty() || states[index].Backing.Contains(otherIssuer) {
-					expected = [2]receipt.Digest{receipt.TransitDigest(states[index].Digest(), sent.OrderID, step.Position), step.Outputs[0].Digest()}
-				}
-				if actual := [2]receipt.Digest{step.Consumed[0], step.Produced[0]}; actual != expected {
-					t.Errorf("step %d of %d for issuers %v: digests are %v, expected %v", index, len(states), parsed.HashedIssuers, actual, expected)
-				}
+		err := parsed.Parse(messagetest.Network, messagetest.Destination, sent.AppendTo(nil))
+		if err != nil || parsed.OrderID != sent.OrderID || len(parsed.Steps) != len(states) {
+			t.Fatalf("%d states: order ID is %v with %d steps and error %v, expected %v", len(states), parsed.OrderID, len(parsed.Steps), err, sent.OrderID)
+		}
+		for index, step := range parsed.Steps {
+			expected := [2]receipt.Digest{receipt.TransitDigest(states[index].Digest(), sent.OrderID, step.Position), step.Outputs[0].Digest()}
+			if actual := [2]receipt.Digest{step.Consumed[0], step.Produced[0]}; actual != expected {
+				t.Errorf("step %d of %d: digests are %v, expected %v", index, len(states), actual, expected)
 			}
 		}
 		// A part with one item hashes that item by itself.

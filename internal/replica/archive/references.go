@@ -71,7 +71,7 @@ func (s *referenceSearch) addStatement(encoded []byte) {
 	if !wire.PeekKind(encoded).IsStatement() {
 		return
 	}
-	err := s.statement.Decode(encoded)
+	_, err := s.statement.Unmarshal(encoded, true)
 	order := &s.statement.Order
 	if err != nil || !s.hasDeadline[order.Header.Deadline] {
 		return

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -12,6 +13,8 @@ import (
 // round is the volatile state of one view at one height.
 type round struct {
 	prepares, partialPrepares, votes collector
+	// afterCheck is the step that waits for the check stage, or nil.
+	afterCheck func()
 	// partlyChecked is the block of a follower's partial prepare, until partialDeadline.
 	partlyChecked   *Block
 	partialDeadline time.Duration
@@ -34,6 +37,10 @@ func (c *Core) runRound() bool {
 		return false
 	}
 	c.maybeReport()
+	c.maybeContinueAfterCheck()
+	if c.isChecking() {
+		return false
+	}
 	if !c.IsLeader() {
 		c.maybePrepare()
 		c.maybeAcceptLock()
@@ -97,10 +104,11 @@ func (c *Core) maybePropose(hasInput bool) {
 		block.encoded = sent.(*Proposal).Block.encoded
 	}
 	c.postponeResend()
-	if lock == nil {
-		c.maybeAcceptPartialPrepares(block)
+	if lock == nil && len(block.Payload) >= c.options.PartialCheckBytes {
+		c.executeDuringCheck(block, c.checkOwnProposal)
+	} else {
+		c.prepareBlock(block)
 	}
-	c.prepareBlock(block)
 }
 
 func (c *Core) handleProposal(from uint8, proposal *Proposal) {
@@ -145,9 +153,13 @@ func (c *Core) maybePrepare() {
 		return
 	}
 	c.RevertExecution()
-	isPrepared := c.tryPreparePartially(proposal.Block)
-	if !isPrepared {
-		c.prepareIfValid(proposal.Block)
+	switch block := proposal.Block; {
+	case c.expectsPartialLock(block):
+		c.executeDuringCheck(block, c.checkOwnPart)
+	case c.isLarge(block):
+		c.executeDuringCheck(block, func(block *Block) { c.checkRemainingParts(block, AllParts) })
+	default:
+		c.prepareIfValid(block)
 	}
 }
 
@@ -176,15 +188,6 @@ func (c *Core) checkProposal(proposal *Proposal, arrivalTime receipt.Timestamp) 
 	return false, nil
 }
 
-func (c *Core) prepareIfValid(block *Block) {
-	c.rejection = c.application.CheckBlock(block)
-	if c.rejection != nil {
-		c.counters.ProposalsWithInvalidData++
-		return
-	}
-	c.prepareBlock(block)
-}
-
 func (c *Core) getParentTime() receipt.Timestamp {
 	if c.committed == nil {
 		return 0
@@ -194,7 +197,7 @@ func (c *Core) getParentTime() receipt.Timestamp {
 
 func (c *Core) canPrepare() bool {
 	return c.canSign() && !c.isBehind() && c.suspension == nil && !c.isPrepareLimited() &&
-		!c.hasPrepared() && !c.isOfCurrentRound(c.lock)
+		!c.hasPrepared() && !c.isChecking() && !c.isOfCurrentRound(c.lock)
 }
 
 // syncParent puts the parent block on disk, so that the prepare limit of the
@@ -209,18 +212,15 @@ func (c *Core) syncParent() {
 func (c *Core) prepareBlock(block *Block) {
 	c.addOwnSignature(&c.round.prepares, c.domain.PrepareDigest(c.state.View, block.Height, block.Hash()))
 	c.sendMessage(c.Leader(), &Prepare{RoundSignature: c.getOwnSignature(&c.round.prepares)})
-	c.executeIfSmall(block)
+	c.maybeExecuteBeforeLock(block)
 }
 
-// executeIfSmall leaves a large block to acceptLock. After a timeout it waits for the
-// lock too, since no second timeout would revert a block that the leader abandons.
-func (c *Core) executeIfSmall(block *Block) {
-	if !c.isLarge(block) && !c.hasTimedOut() {
-		c.executeBlock(block)
+// maybeExecuteBeforeLock does nothing after a timeout, since no second timeout would revert a block that the leader abandons.
+func (c *Core) maybeExecuteBeforeLock(block *Block) {
+	if !c.hasTimedOut() {
+		c.startExecution(block)
 	}
 }
-
-func (c *Core) isLarge(block *Block) bool { return len(block.Payload) >= c.options.LargeBlockBytes }
 
 func (c *Core) maybeBroadcastLock() {
 	if c.round.lockFrame != nil {
@@ -231,7 +231,7 @@ func (c *Core) maybeBroadcastLock() {
 		if found {
 			lock := &Lock{Height: c.getNextHeight(), BlockHash: c.round.block.Hash(), Prepares: prepares, IsPartial: isPartial}
 			c.round.lockFrame = c.broadcastMessage(lock)
-			c.acceptLock(lock, c.round.block)
+			c.syncLock(lock, c.round.block)
 			return
 		}
 	}
@@ -264,41 +264,29 @@ func (c *Core) maybeAcceptLock() {
 	if block := c.findBlock(lock.BlockHash); block != nil {
 		leader.lock = nil
 		if c.verifyLock(lock) {
-			c.acceptLock(lock, block)
+			c.syncLock(lock, block)
 		}
 	}
-}
-
-func (c *Core) acceptLock(lock *Lock, block *Block) {
-	if !c.isLarge(block) || !c.beginExecution(block) {
-		c.syncLock(lock, block)
-		return
-	}
-	// The two tasks do not race, because block has cached its hash and its encoding, so both only
-	// read it.
-	c.application.RunParallel(func() { c.executedHeader = c.application.ExecuteBlock(block) }, func() { c.syncLock(lock, block) })
-	c.executed = block
-}
-
-// syncLock is the block's one sync. It also covers the parent's certificate.
-func (c *Core) syncLock(lock *Lock, block *Block) {
-	c.lock, c.lockedBlock = lock, block
-	c.log.AppendBlock(block.Height, block.Encoded(), lock.AppendTo(nil))
-	c.syncLog()
 }
 
 func (c *Core) maybeVote() {
 	if !c.isOfCurrentRound(c.lock) || c.hasSigned(&c.round.votes) || c.err != nil {
 		return
 	}
+	c.startExecution(c.lockedBlock)
+	if block := c.executed; !c.lock.IsPartial && block.assumedParts != 0 {
+		// Only a partial lock vouches for the parts that the execution has assumed to be valid.
+		c.checkParts(block, block.assumedParts, 0, func(bool) { c.maybeVote() })
+		return
+	}
+	if !c.hasSyncedLock() || c.stages[eventloop.ExecuteStage].isBusy() {
+		return
+	}
 	if !c.hasPrepared() {
 		c.counters.VotesWithoutPrepare++
 	}
-	c.executeBlock(c.lockedBlock)
 	if c.lock.IsPartial {
 		c.counters.VotesWithPartialLock++
-	} else {
-		c.confirmExecution()
 	}
 	c.addOwnSignature(&c.round.votes, proof.VoteDigest(c.state.View, c.executedHeader.Hash()))
 	c.sendMessage(c.Leader(), &Vote{c.getOwnSignature(&c.round.votes)})

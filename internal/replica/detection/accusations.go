@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/faults"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -16,7 +16,7 @@ type forwardID struct {
 	receivedAt      receipt.Timestamp
 }
 
-func (d *Detector) handleForwardedFault(sender label.LedgerID, fault ledger.Fault) bool {
+func (d *Detector) handleForwardedFault(sender label.LedgerID, fault faults.Fault) bool {
 	id := forwardID{sender, fault.Accused, fault.Time}
 	if d.isAccused(fault.Accused) || d.refusedForwards[id] {
 		return true

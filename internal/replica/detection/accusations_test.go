@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/faults"
 	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/label"
@@ -32,14 +32,14 @@ func TestOversizedEvidenceSuppressesNoAccusation(t *testing.T) {
 	f := newFixture(t)
 	f.submitOversizedEvidence(accused)
 	f.expectAccusedAfter(resubmitInterval)
-	f.forwarded[sender] = []ledger.Fault{newDeclaredFault(accused, prooftest.Authority)}
+	f.forwarded[sender] = []faults.Fault{newDeclaredFault(accused, prooftest.Authority)}
 	f.expectAccusedAfter(resubmitInterval, accused)
 }
 
 func TestForwardedAccusationIsVerifiedAgainWithANewManifest(t *testing.T) {
 	const sender, admitted = 1, ledgerCount
 	f := newFixture(t)
-	f.forwarded[sender] = []ledger.Fault{newDeclaredFault(admitted, prooftest.Authority)}
+	f.forwarded[sender] = []faults.Fault{newDeclaredFault(admitted, prooftest.Authority)}
 	f.expectAccusedAfter(resubmitInterval)
 	f.manifest = prooftest.NewManifest(ledgerCount + 1)
 	if err := f.keyring.UpdateManifest(f.manifest); err != nil {

@@ -14,7 +14,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/gossip"
 	"github.com/tevora-clearing/tessera/internal/replica/heads"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/faults"
 	"github.com/tevora-clearing/tessera/internal/replica/resolver"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -70,8 +70,8 @@ type Ledger interface {
 	CountFaultyBytes(sender label.LedgerID) int
 	ListOversizedIssuers(memoryBytes int64, sampleOffset uint64) label.Set
 	GetRetirement(retired label.LedgerID) []byte
-	ListChallenges() []*ledger.OpenChallenge
-	ScanForwardedFaults(visit func(sender label.LedgerID, fault ledger.Fault) bool)
+	ListChallenges() []*faults.OpenChallenge
+	ScanForwardedFaults(visit func(sender label.LedgerID, fault faults.Fault) bool)
 }
 
 // Channels describes the deliveries from other ledgers.

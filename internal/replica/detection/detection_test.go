@@ -9,7 +9,8 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/heads"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/faults"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/issuer"
 	"github.com/tevora-clearing/tessera/internal/testkit/archivetest"
 	"github.com/tevora-clearing/tessera/internal/testkit/looptest"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
@@ -30,7 +31,7 @@ type fakeState struct {
 	manifest            *proof.Manifest
 	faulty              label.Set
 	// forwarded holds the accusations that each sender has forwarded.
-	forwarded [ledgerCount][]ledger.Fault
+	forwarded [ledgerCount][]faults.Fault
 }
 
 func (s *fakeState) CommittedHeight() uint64   { return s.height }
@@ -38,7 +39,7 @@ func (s *fakeState) HasUncommittedBlock() bool { return s.hasUncommittedBlock }
 func (s *fakeState) Manifest() *proof.Manifest { return s.manifest }
 func (s *fakeState) FaultyLedgers() label.Set  { return s.faulty }
 
-func (s *fakeState) ScanForwardedFaults(visit func(label.LedgerID, ledger.Fault) bool) {
+func (s *fakeState) ScanForwardedFaults(visit func(label.LedgerID, faults.Fault) bool) {
 	for sender, faults := range s.forwarded {
 		for _, fault := range faults {
 			visit(label.LedgerID(sender), fault)
@@ -51,22 +52,22 @@ func (*fakeState) NextBlockTime() receipt.Timestamp        { return 0 }
 func (*fakeState) DisputedLedgers() label.Set              { return label.Set{} }
 func (*fakeState) RetiredLedgers() label.Set               { return label.Set{} }
 func (*fakeState) GetRetirement(label.LedgerID) []byte     { return nil }
-func (*fakeState) ListChallenges() []*ledger.OpenChallenge { return nil }
-func (*fakeState) ListSecondSpends() []ledger.ParkedStep   { return nil }
+func (*fakeState) ListChallenges() []*faults.OpenChallenge { return nil }
+func (*fakeState) ListSecondSpends() []issuer.ParkedStep   { return nil }
 func (*fakeState) ListHeadBlocks() []uint64                { return nil }
 func (*fakeState) ListPeerHeights() []uint64               { return nil }
 func (*fakeState) OldestPending() (clock.Instant, bool)    { return 0, false }
 
-func (*fakeState) ScanParkedSteps(uint64, func(ledger.ParkedStep) bool) (uint64, bool) {
+func (*fakeState) ScanParkedSteps(uint64, func(issuer.ParkedStep) bool) (uint64, bool) {
 	return 0, true
 }
-func (*fakeState) ScanSpilledSteps([]byte, func(ledger.ParkedStep) bool) bool { return true }
+func (*fakeState) ScanSpilledSteps([]byte, func(issuer.ParkedStep) bool) bool { return true }
 func (*fakeState) ChannelProgress(label.LedgerID) (_, _ receipt.Timestamp)    { return 0, 0 }
 func (s *fakeState) CountFaultyBytes(label.LedgerID) int                      { return s.faultyByteCount }
 func (*fakeState) ListOversizedIssuers(int64, uint64) label.Set               { return label.Set{} }
 func (*fakeState) ScanInvalidStatements(func(label.LedgerID, uint64) bool)    {}
-func (*fakeState) FindParkedStep(ledger.StepKey) (ledger.ParkedStep, bool) {
-	return ledger.ParkedStep{}, false
+func (*fakeState) FindParkedStep(issuer.StepKey) (issuer.ParkedStep, bool) {
+	return issuer.ParkedStep{}, false
 }
 
 type fixture struct {
@@ -124,16 +125,16 @@ func (f *fixture) expectAccusedAfter(duration time.Duration, expected ...label.L
 	}
 }
 
-func newDeclaredFault(accused label.LedgerID, signer signing.Signer) ledger.Fault {
+func newDeclaredFault(accused label.LedgerID, signer signing.Signer) faults.Fault {
 	declaration := &proof.Declaration{Network: prooftest.Network, Ledger: accused, Reason: "fraud"}
 	declaration.Sign(signer)
-	return ledger.Fault{Accused: accused, Kind: declaration.RequestKind(), Payload: proof.EncodeAccusation(declaration)}
+	return faults.Fault{Accused: accused, Kind: declaration.RequestKind(), Payload: proof.EncodeAccusation(declaration)}
 }
 
 func TestAccusationIsResubmittedUntilItIsCommitted(t *testing.T) {
 	const sender, accused = 1, 2
 	f := newFixture(t)
-	f.forwarded[sender] = []ledger.Fault{newDeclaredFault(accused, prooftest.Authority)}
+	f.forwarded[sender] = []faults.Fault{newDeclaredFault(accused, prooftest.Authority)}
 	f.expectAccusedAfter(resubmitInterval, accused)
 	f.expectAccusedAfter(resubmitInterval / 2)
 	f.expectAccusedAfter(resubmitInterval/2, accused)
@@ -152,16 +153,16 @@ func TestInvalidForwardedAccusationDoesNotSuppressAValidOne(t *testing.T) {
 	const dishonestSender, honestSender, accused = 1, 2, 3
 	mislabeled := newDeclaredFault(honestSender, prooftest.Authority)
 	mislabeled.Accused = accused
-	for name, invalid := range map[string]ledger.Fault{
+	for name, invalid := range map[string]faults.Fault{
 		"wrong signer":  newDeclaredFault(accused, prooftest.Owner),
 		"wrong accused": mislabeled,
 		"malformed":     {Accused: accused, Kind: message.RequestEvidence, Payload: []byte{0xff}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			f.forwarded[dishonestSender] = []ledger.Fault{invalid}
+			f.forwarded[dishonestSender] = []faults.Fault{invalid}
 			f.expectAccusedAfter(resubmitInterval)
-			f.forwarded[honestSender] = []ledger.Fault{newDeclaredFault(accused, prooftest.Authority)}
+			f.forwarded[honestSender] = []faults.Fault{newDeclaredFault(accused, prooftest.Authority)}
 			f.expectAccusedAfter(resubmitInterval, accused)
 		})
 	}

@@ -4,7 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/block"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/issuer"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -20,7 +21,7 @@ func init() {
 // TestLiarPostponesDisputeUpToTimeout has a liar that ignores each Probe and sends a Tick every second.
 func TestLiarPostponesDisputeUpToTimeout(t *testing.T) {
 	const issuer, liar, victim = 0, 1, 2
-	for imitatesBacklog, timeout := range map[bool]time.Duration{false: ledger.SilenceTimeout, true: ledger.BacklogTimeout} {
+	for imitatesBacklog, timeout := range map[bool]time.Duration{false: block.SilenceTimeout, true: block.BacklogTimeout} {
 		n := newNetwork(t, make([]proof.Policies, 3), label.NewSet(liar), 0)
 		n.blocked[route{issuer, liar}] = true
 		states := []receipt.State{byzantine.InventState(liar, issuer, receipt.PublicKey{2}, 0)}
@@ -36,7 +37,7 @@ func TestLiarPostponesDisputeUpToTimeout(t *testing.T) {
 			n.deliverMessages()
 			n.advanceTime(time.Second, label.Set{}, n.deliverMessages)
 		}
-		if actual, expected := n.now.Sub(startTime), timeout+ledger.DisputeDelay+time.Second; actual != expected {
+		if actual, expected := n.now.Sub(startTime), timeout+issuer.DisputeDelay+time.Second; actual != expected {
 			t.Errorf("imitatesBacklog=%t: the dispute took %s, expected %s", imitatesBacklog, actual, expected)
 		}
 	}
@@ -57,7 +58,7 @@ func TestDisputesOfAFloodSpanBlocks(t *testing.T) {
 			t.Fatalf("a block sends %d messages, limit is %d", len(output.messages), maxBlockDisputes)
 		}
 	}
-	n.advanceTime(ledger.DisputeDelay+time.Second, label.Set{}, n.deliverMessages)
+	n.advanceTime(issuer.DisputeDelay+time.Second, label.Set{}, n.deliverMessages)
 	n.requireNoError(n.checker.CheckDetection(n.honest))
 }
 
@@ -71,6 +72,6 @@ func TestDisputeReachesEndOfLongChain(t *testing.T) {
 		n.requireNoError(n.submitRequest(victim, request, false))
 		n.deliverMessages()
 	}
-	n.advanceTime(ledger.DisputeDelay+time.Second, label.Set{}, n.deliverMessages)
+	n.advanceTime(issuer.DisputeDelay+time.Second, label.Set{}, n.deliverMessages)
 	n.requireNoError(n.checker.CheckDetection(n.honest))
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/faults"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -25,7 +26,7 @@ func (n *network) deliverFault(accusation proof.Accusation) {
 }
 
 func (n *network) hasForwardedFault(accusation proof.Accusation) (found bool) {
-	n.nodes[0].ScanForwardedFaults(func(_ label.LedgerID, fault ledger.Fault) bool {
+	n.nodes[0].ScanForwardedFaults(func(_ label.LedgerID, fault faults.Fault) bool {
 		found = found || bytes.Equal(fault.Payload, accusation.AppendTo(nil))
 		return true
 	})

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/faults"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -78,7 +79,7 @@ func TestFaultMessageKeepsOnlyVerifiedBytes(t *testing.T) {
 		n.enqueueMessage(2, sentMessage{to: 0, encoded: fault.AppendTo(nil), sendTime: n.now})
 		n.deliverRoute(route{2, 0}, 1)
 		var stored []byte
-		n.nodes[0].ScanForwardedFaults(func(_ label.LedgerID, fault ledger.Fault) bool {
+		n.nodes[0].ScanForwardedFaults(func(_ label.LedgerID, fault faults.Fault) bool {
 			stored = append(stored, fault.Payload...)
 			return true
 		})

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -143,7 +143,7 @@ func TestRetiredLedgerSettlesNoOrderThatAllowsTaints(t *testing.T) {
 	clear(c.blocked)
 	submitTaintedOrder(c.ofBob)
 	for index, orderID := range orderIDs {
-		if _, decision := c.nodes[ledgerF].FindDecision(orderID); decision != ledger.DecisionRefused {
+		if _, decision := c.nodes[ledgerF].FindDecision(orderID); decision != state.DecisionRefused {
 			t.Errorf("order %d has decision %v, expected a refusal", index, decision)
 		}
 	}
@@ -157,7 +157,7 @@ func TestRetiredLedgerRefusesTheOrdersInTheBlockOfItsRetirement(t *testing.T) {
 	retire := &message.Request{Kind: message.RequestRetire, Payload: proof.NewRetirement(authority, networkID, ledgerF, "test").AppendTo(nil)}
 	c.addressRequest(ledgerF, retire)
 	c.executeBlock(ledgerF, c.nodes[ledgerF].PrepareRequests([][]byte{order.AppendTo(nil), retire.AppendTo(nil)}, true), nil)
-	if _, decision := c.nodes[ledgerF].FindDecision(orderID); decision == ledger.DecisionSettled {
+	if _, decision := c.nodes[ledgerF].FindDecision(orderID); decision == state.DecisionSettled {
 		t.Error("the order is settled")
 	}
 }

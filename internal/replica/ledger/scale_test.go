@@ -9,7 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/issuer"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -117,8 +118,8 @@ func runParkedStepFlood(t *testing.T) {
 	n.forgeExport(liar, victim, invented)
 
 	var residentCount, spilledCount int
-	n.nodes[issuer].ScanParkedSteps(0, func(ledger.ParkedStep) bool { residentCount++; return true })
-	n.nodes[issuer].ScanSpilledSteps(nil, func(step ledger.ParkedStep) bool {
+	n.nodes[issuer].ScanParkedSteps(0, func(issuer.ParkedStep) bool { residentCount++; return true })
+	n.nodes[issuer].ScanSpilledSteps(nil, func(step issuer.ParkedStep) bool {
 		found, _ := n.nodes[issuer].FindParkedStep(step.Key)
 		spilledCount++
 		return found == step
@@ -127,7 +128,7 @@ func runParkedStepFlood(t *testing.T) {
 		t.Errorf("%d parked steps are in memory and %d on disk, expected %d within %d bytes of memory", residentCount, spilledCount, 2*floodSize, memoryBytes)
 	}
 	n.settleOrder(other, genuine)
-	n.advanceTime(ledger.DisputeDelay+time.Second, label.Set{}, n.deliverMessages)
+	n.advanceTime(issuer.DisputeDelay+time.Second, label.Set{}, n.deliverMessages)
 	n.requireNoError(n.checker.CheckDetection(n.honest))
 }
 
@@ -179,10 +180,10 @@ func TestFindDecision(t *testing.T) {
 		at      label.LedgerID
 		orderID receipt.OrderID
 		height  uint64
-		state   ledger.DecisionState
+		state   state.DecisionState
 	}{
-		{0, settledID, 2, ledger.DecisionExported}, {0, rejectedID, 3, ledger.DecisionRejected},
-		{1, settledID, 1, ledger.DecisionSettled}, {1, rejectedID, 0, ledger.DecisionNone},
+		{0, settledID, 2, state.DecisionExported}, {0, rejectedID, 3, state.DecisionRejected},
+		{1, settledID, 1, state.DecisionSettled}, {1, rejectedID, 0, state.DecisionNone},
 	} {
 		if height, state := n.nodes[test.at].FindDecision(test.orderID); height != test.height || state != test.state {
 			t.Errorf("decision is %d at height %d, expected %+v", state, height, test)

@@ -7,7 +7,10 @@ import (
 	"strings"
 
 	"github.com/tevora-clearing/tessera/internal/common/transition"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/destination"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/faults"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/issuer"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/source"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -138,15 +141,15 @@ func (s *script) printRecordCounts(a *arguments) {
 func (s *script) printPendingWork(a *arguments) {
 	for _, name := range a.values {
 		target, prefix := s.nodes[parseLedger(name)], name+":"
-		target.ScanOpenExports(0, func(export ledger.OpenExport) bool {
+		target.ScanOpenExports(0, func(export source.OpenExport) bool {
 			s.printLine(prefix, "open export", s.names[export.OrderID], "to="+formatLedger(export.Destination), fmt.Sprint("inputs=", export.InputCount))
 			return true
 		})
-		target.ScanWaitingOrders(0, func(order ledger.WaitingOrder) bool {
+		target.ScanWaitingOrders(0, func(order destination.WaitingOrder) bool {
 			s.printLine(prefix, "waiting order", s.names[order.OrderID], formatSet("sources", order.MissingSources), formatSet("issuers", order.MissingIssuers))
 			return true
 		})
-		target.ScanParkedSteps(0, func(step ledger.ParkedStep) bool {
+		target.ScanParkedSteps(0, func(step issuer.ParkedStep) bool {
 			s.printLine(prefix, "parked", step.Kind.String(), s.names[step.OrderID], s.names[step.Input.ID], "author="+formatLedger(step.Author))
 			return true
 		})
@@ -154,7 +157,7 @@ func (s *script) printPendingWork(a *arguments) {
 			s.printLine(prefix, "invalid statement", "author="+formatLedger(author))
 			return true
 		})
-		target.ScanForwardedFaults(func(sender label.LedgerID, fault ledger.Fault) bool {
+		target.ScanForwardedFaults(func(sender label.LedgerID, fault faults.Fault) bool {
 			s.printLine(prefix, "forwarded", fault.Kind.String(), formatLedger(fault.Accused), "sender="+formatLedger(sender))
 			return true
 		})

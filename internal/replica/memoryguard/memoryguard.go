@@ -9,7 +9,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/source"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -26,7 +26,7 @@ const (
 // Ledger estimates the memory of the receipts, and the effect of an order on it.
 type Ledger interface {
 	ListLimitedIssuers(memoryBytes int64, sampleOffset uint64) label.Set
-	ComputeGrowth(encodedRequest []byte) ledger.Growth
+	ComputeGrowth(encodedRequest []byte) source.Growth
 }
 
 // Config is what New needs.
@@ -114,9 +114,12 @@ func (g *Guard) checkMemory() {
 	}
 }
 
+// ReadsTablesOnAdmission reports whether CheckAdmission may call the Ledger.
+func (g *Guard) ReadsTablesOnAdmission() bool { return len(g.announcements) > proof.MaxFaultyReplicas }
+
 // CheckAdmission returns why an unverified request is shed.
 func (g *Guard) CheckAdmission(encodedRequest []byte) error {
-	if len(g.announcements) <= proof.MaxFaultyReplicas {
+	if !g.ReadsTablesOnAdmission() {
 		return nil
 	}
 	growth := g.config.Ledger.ComputeGrowth(encodedRequest)

@@ -4,24 +4,24 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/source"
 	"github.com/tevora-clearing/tessera/internal/testkit/looptest"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
-type fakeLedger struct{ growth ledger.Growth }
+type fakeLedger struct{ growth source.Growth }
 
 func (fakeLedger) ListLimitedIssuers(int64, uint64) label.Set { return label.Set{} }
-func (l fakeLedger) ComputeGrowth([]byte) ledger.Growth       { return l.growth }
+func (l fakeLedger) ComputeGrowth([]byte) source.Growth       { return l.growth }
 
 func TestOrderIsShedOnlyWhileTwoReplicasOfAnAffectedLedgerAreShort(t *testing.T) {
 	const destination, issuer, other = 1, 2, 3
 	issuers := label.NewSet(issuer)
-	transfer := ledger.Growth{Destination: destination, AddedIssuers: issuers}
-	split := ledger.Growth{Destination: destination, AddedIssuers: issuers, SplitIssuers: issuers}
+	transfer := source.Growth{Destination: destination, AddedIssuers: issuers}
+	split := source.Growth{Destination: destination, AddedIssuers: issuers, SplitIssuers: issuers}
 	for name, testCase := range map[string]struct {
-		growth  ledger.Growth
+		growth  source.Growth
 		sender  label.LedgerID
 		indexes []uint8
 		body    []byte

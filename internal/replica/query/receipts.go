@@ -41,11 +41,11 @@ func (s *Service) handleHoldings(q request, parameters api.HoldingsQuery) (respo
 	return newJSONResponse(api.HoldingsResult{ReceiptIDs: ids, IsLastRange: isLastRange}), nil
 }
 
-// handleRegistration needs no role: only a client that knows a whole state can compute its digest.
+// handleRegistration needs no role: the client must already know the whole state.
 func (s *Service) handleRegistration(q request) (response, error) {
-	const digestBytes = len(receipt.Digest{})
-	if len(q.body) != digestBytes {
-		return response{}, newError(api.ErrorCode_INVALID, "digest has %d bytes, expected %d", len(q.body), digestBytes)
+	value, err := receipt.ParseState(q.body)
+	if err != nil {
+		return response{}, newError(api.ErrorCode_INVALID, "state: %v", err)
 	}
-	return newJSONResponse(s.config.Ledger.IsRegistered(receipt.Digest(q.body))), nil
+	return newJSONResponse(s.config.Ledger.IsRegistered(&value)), nil
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/destination"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/source"
 	"github.com/tevora-clearing/tessera/label"
 )
 
@@ -51,12 +53,12 @@ func (s *Service) ListChannelBacklogs() []api.ChannelBacklog {
 // sampleOpenOrders returns some open orders and the count of all. Past maxScannedOpenOrders
 // waiting orders, that count includes refused ones that are kept until their deadline.
 func (s *Service) sampleOpenOrders(records ledger.RecordCounts) (orders []api.OpenOrder, count int) {
-	s.config.Ledger.ScanOpenExports(0, func(export ledger.OpenExport) bool {
+	s.config.Ledger.ScanOpenExports(0, func(export source.OpenExport) bool {
 		orders = append(orders, api.OpenOrder{OrderID: export.OrderID, WaitsFor: api.WaitDecision, Ledgers: label.NewSet(export.Destination)})
 		return len(orders) < maxScannedOpenOrders
 	})
 	exportCount := len(orders)
-	_, isComplete := s.config.Ledger.ScanWaitingOrders(0, func(waiting ledger.WaitingOrder) bool {
+	_, isComplete := s.config.Ledger.ScanWaitingOrders(0, func(waiting destination.WaitingOrder) bool {
 		order := api.OpenOrder{OrderID: waiting.OrderID, WaitsFor: api.WaitOtherOrder}
 		if !waiting.MissingSources.IsEmpty() {
 			order.WaitsFor, order.Ledgers = api.WaitExport, waiting.MissingSources

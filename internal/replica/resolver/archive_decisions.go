@@ -7,7 +7,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/common/transition"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/issuer"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -102,7 +102,7 @@ func (a Archive) findClassDecisions(class challenge.ConflictClass, blockLimit in
 }
 
 // findStepClass returns the class of a parked step's statement. Only that statement has the variant of an Export.
-func (a Archive) findStepClass(step *ledger.ParkedStep, blockLimit int) (class challenge.ConflictClass, found bool) {
+func (a Archive) findStepClass(step *issuer.ParkedStep, blockLimit int) (class challenge.ConflictClass, found bool) {
 	subject := getSubject(step.Kind, step)
 	if subject.IsOrder() {
 		return challenge.ConflictClass{Author: step.Author, Subject: subject}, true
@@ -121,7 +121,7 @@ func consumesDigest(statement *transition.Statement, digest receipt.Digest) bool
 }
 
 // findStepConflict returns the evidence in the class of a parked step, or nil.
-func (a Archive) findStepConflict(step *ledger.ParkedStep, blockLimit int) *proof.Evidence {
+func (a Archive) findStepConflict(step *issuer.ParkedStep, blockLimit int) *proof.Evidence {
 	class, found := a.findStepClass(step, blockLimit)
 	if !found {
 		return nil

@@ -8,7 +8,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/faults"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/signing"
@@ -25,7 +25,7 @@ const (
 	maxSearchesPerReplica = 16
 	// After maxSearchDelay, a search that is still running counts as one that could not read the
 	// archive. Otherwise a busy disk or CPU would get an honest ledger disputed.
-	maxSearchDelay = ledger.ChallengeTimeout / 3
+	maxSearchDelay = faults.ChallengeTimeout / 3
 )
 
 // The first byte of a message between two Challenges.
@@ -55,7 +55,7 @@ type Challenges struct {
 	sentAt     clock.Instant
 	roundCount int
 	// awaited holds the challenges that have had no answer in this round.
-	awaited []*ledger.OpenChallenge
+	awaited []*faults.OpenChallenge
 	// searches lets the replicas of all other ledgers share one search per gap.
 	searches []*arrivalSearch
 }
@@ -76,7 +76,7 @@ type requester struct {
 }
 
 // Advance sends the committed challenges to their exporters, if that is due. It returns when to call it again.
-func (c *Challenges) Advance(now clock.Instant, listChallenges func() []*ledger.OpenChallenge) clock.Instant {
+func (c *Challenges) Advance(now clock.Instant, listChallenges func() []*faults.OpenChallenge) clock.Instant {
 	if now.Sub(c.sentAt) < challengeInterval {
 		return c.sentAt.Add(challengeInterval)
 	}
@@ -111,7 +111,7 @@ func (c *Challenges) HandleMessage(now clock.Instant, from proof.ReplicaID, enco
 
 func (c *Challenges) handleAnswer(from proof.ReplicaID, encoded []byte) error {
 	answer, err := codec.Parse[challenge.Answer](encoded)
-	isAnswered := func(open *ledger.OpenChallenge) bool { return open.Challenge.Gap.Equal(&answer.Gap) }
+	isAnswered := func(open *faults.OpenChallenge) bool { return open.Challenge.Gap.Equal(&answer.Gap) }
 	if err != nil || from.Ledger != answer.Gap.Exporter || !slices.ContainsFunc(c.awaited, isAnswered) {
 		return err
 	}

@@ -20,14 +20,14 @@ func (r *answerRecorder) SendToChallenges(_ proof.ReplicaID, encoded []byte) { r
 
 func TestOnlyASignedChallengeGetsTheCachedArrival(t *testing.T) {
 	for _, signedStates := range [][]bool{{true, false}, {false, true}} {
-		network, arrival := newTestNetwork(t), prooftest.NewTransfer(inbound.Settled, issuer).Export
+		network, arrival := newTestNetwork(t), prooftest.NewTransfer(inbound.Settled, issuerID).Export
 		network.sendBatch(arrival)
-		host := &answerRecorder{testReplica: network.replicas[issuer]}
+		host := &answerRecorder{testReplica: network.replicas[issuerID]}
 		challenges := Challenges{Signer: prooftest.Owner, Archive: host.archive, Host: host, VerifyAuditor: func([]byte, receipt.PublicKey) error { return nil }}
 		challenges.Archive.CoversSince = func(receipt.Timestamp) bool { return true }
 		challenges.Archive.FindHeightsSince = func(key uint64, _ int64) ([]uint64, error) { return host.findHeights(key) }
 		for _, isSigned := range signedStates {
-			sent := challenge.New(prooftest.Network, challenge.Gap{Exporter: issuer, Receipt: inbound.Settled.ID, SecondVersion: 2}, nil, prooftest.Owner)
+			sent := challenge.New(prooftest.Network, challenge.Gap{Exporter: issuerID, Receipt: inbound.Settled.ID, SecondVersion: 2}, nil, prooftest.Owner)
 			if !isSigned {
 				sent.Signature[0]++
 			}

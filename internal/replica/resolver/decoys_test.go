@@ -17,12 +17,12 @@ import (
 const decoyCount = proof.MaxRelayStatements + 1
 
 func (n *testNetwork) sendBatch(messages ...[]byte) {
-	n.replicas[issuer].blocks = append(n.replicas[issuer].blocks, n.chains[liar].SendMessages(issuer, messages...))
-	n.replicas[issuer].HandleCommit()
+	n.replicas[issuerID].blocks = append(n.replicas[issuerID].blocks, n.chains[liar].SendMessages(issuerID, messages...))
+	n.replicas[issuerID].HandleCommit()
 }
 
 func TestDecoysHideNoEvidence(t *testing.T) {
-	decoys := prooftest.NewDecoyExports(inbound.Settled, issuer, issuer, decoyCount)
+	decoys := prooftest.NewDecoyExports(inbound.Settled, issuerID, issuerID, decoyCount)
 	malformed := bytes.Repeat([]byte{byte(message.KindExport)}, message.MaxPayloadSize)
 	for name, test := range map[string]struct {
 		expectedKind string
@@ -38,25 +38,25 @@ func TestDecoysHideNoEvidence(t *testing.T) {
 			n.parkStatement(secondVictim, second.Settle)
 		}},
 		"oversized_export": {"double_export", func(n *testNetwork) {
-			n.sendBatch(prooftest.NewLargeExport(inbound.Settled, issuer, message.MaxPayloadSize), first.Export)
+			n.sendBatch(prooftest.NewLargeExport(inbound.Settled, issuerID, message.MaxPayloadSize), first.Export)
 			n.parkStatement(liar, second.Export)
 		}},
 		"colliding_index_keys": {"double_export", func(n *testNetwork) {
 			n.sendBatch(first.Export)
 			n.sendBatch()
-			replica := n.replicas[issuer]
+			replica := n.replicas[issuerID]
 			replica.blocks = append(replica.blocks, slices.Repeat(replica.blocks[1:], 3000)...)
 			n.parkStatement(liar, second.Export)
 			n.runFor(20 * time.Second)
 		}},
 		"oversized_statement_in_the_same_block": {"invalid_statement", func(n *testNetwork) {
 			n.sendBatch(malformed, first.ForgedExport)
-			n.replicas[issuer].invalidHeight = 1
+			n.replicas[issuerID].invalidHeight = 1
 		}},
 		"oversized_statement_in_an_earlier_block": {"invalid_statement", func(n *testNetwork) {
 			for _, encoded := range [][]byte{malformed, first.ForgedExport} {
 				n.sendBatch(encoded)
-				n.replicas[issuer].invalidHeight++
+				n.replicas[issuerID].invalidHeight++
 				n.runFor(time.Second)
 			}
 		}},
@@ -73,9 +73,9 @@ func TestDecoysHideNoEvidence(t *testing.T) {
 
 func TestDecisionsIncludeTheExportOfTheAuthorsOwnMetal(t *testing.T) {
 	network, state := newTestNetwork(t), prooftest.NewState(liar, 1)
-	decoys, expected := prooftest.NewDecoyExports(state, issuer, issuer, 2*decoyCount), prooftest.NewTransfer(state, issuer).Export
+	decoys, expected := prooftest.NewDecoyExports(state, issuerID, issuerID, 2*decoyCount), prooftest.NewTransfer(state, issuerID).Export
 	network.sendBatch(slices.Insert(decoys, decoyCount, expected)...)
-	issuerArchive, subject := network.replicas[issuer].archive, proof.Subject{Receipt: state.ID}
+	issuerArchive, subject := network.replicas[issuerID].archive, proof.Subject{Receipt: state.ID}
 	decisions := issuerArchive.FindDecisions(subject, issuerArchive.listLatestHeights(subject.IndexKey(), 1))
 	if !slices.ContainsFunc(decisions, func(decision proof.StatementProof) bool { return bytes.Equal(decision.Message, expected) }) {
 		t.Errorf("the %d decisions lack the real Export", len(decisions))
@@ -84,9 +84,9 @@ func TestDecisionsIncludeTheExportOfTheAuthorsOwnMetal(t *testing.T) {
 
 func TestAnswerShowsAnArrivalThatPrecedesTheFirstExport(t *testing.T) {
 	const arrivalTime = 1
-	network, arrival := newTestNetwork(t), prooftest.NewTransfer(inbound.Settled, issuer).Export
-	network.sendBatch(prooftest.NewLargeExport(inbound.Settled, issuer, message.MaxPayloadSize), arrival)
-	challenges := Challenges{Signer: prooftest.Owner, Archive: network.replicas[issuer].archive}
+	network, arrival := newTestNetwork(t), prooftest.NewTransfer(inbound.Settled, issuerID).Export
+	network.sendBatch(prooftest.NewLargeExport(inbound.Settled, issuerID, message.MaxPayloadSize), arrival)
+	challenges := Challenges{Signer: prooftest.Owner, Archive: network.replicas[issuerID].archive}
 	challenges.Archive.CoversSince = func(receipt.Timestamp) bool { return true }
 	challenges.Archive.FindHeightsSince = func(key uint64, minTime int64) ([]uint64, error) {
 		if minTime > arrivalTime {
@@ -95,7 +95,7 @@ func TestAnswerShowsAnArrivalThatPrecedesTheFirstExport(t *testing.T) {
 		return challenges.Archive.FindHeights(key)
 	}
 	answer := challenges.FindAnswer(challenge.Gap{
-		Exporter: issuer, Receipt: inbound.Settled.ID, SecondVersion: 2, FirstTime: receipt.Timestamp(arrivalTime).Add(transition.DecisionHorizon),
+		Exporter: issuerID, Receipt: inbound.Settled.ID, SecondVersion: 2, FirstTime: receipt.Timestamp(arrivalTime).Add(transition.DecisionHorizon),
 	})
 	if answer == nil || answer.Arrival == nil || !bytes.Equal(answer.Arrival.Message, arrival) {
 		t.Error("the answer lacks the arrival that fits in a request")

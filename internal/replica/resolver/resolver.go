@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/issuer"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -55,11 +55,11 @@ type Host interface {
 
 // Registry is the committed state that a Resolver reads. *ledger.Ledger implements it.
 type Registry interface {
-	ScanParkedSteps(cursor uint64, visit func(ledger.ParkedStep) bool) (next uint64, done bool)
-	ScanSpilledSteps(afterKey []byte, visit func(ledger.ParkedStep) bool) (done bool)
-	ListSecondSpends() []ledger.ParkedStep
+	ScanParkedSteps(cursor uint64, visit func(issuer.ParkedStep) bool) (next uint64, done bool)
+	ScanSpilledSteps(afterKey []byte, visit func(issuer.ParkedStep) bool) (done bool)
+	ListSecondSpends() []issuer.ParkedStep
 	ChannelProgress(sender label.LedgerID) (sendTime, appliedAt receipt.Timestamp)
-	FindParkedStep(key ledger.StepKey) (ledger.ParkedStep, bool)
+	FindParkedStep(key issuer.StepKey) (issuer.ParkedStep, bool)
 	ScanInvalidStatements(visit func(author label.LedgerID, height uint64) bool)
 }
 
@@ -80,7 +80,7 @@ func DefaultOptions() Options {
 
 // examination is one attempt on a step.
 type examination struct {
-	step ledger.ParkedStep
+	step issuer.ParkedStep
 	// attempt counts from 0.
 	attempt  int
 	isUrgent bool
@@ -108,7 +108,7 @@ type Resolver struct {
 	cursor             uint64
 	spilledCursor      []byte
 	isMidScan          bool
-	attempts           map[ledger.StepKey]attempts
+	attempts           map[issuer.StepKey]attempts
 	// budgetTime is when the steps examined so far would have been due at one per StepInterval.
 	budgetTime clock.Instant
 	// lastExamined orders the authors, so that one with many parked steps starves no other.
@@ -123,7 +123,7 @@ type Resolver struct {
 // New returns the Resolver of replica id.
 func New(id proof.ReplicaID, archive Archive, host Host, options Options) *Resolver {
 	return &Resolver{
-		id: id, archive: archive, host: host, options: options, throttle: newThrottle(), attempts: map[ledger.StepKey]attempts{},
+		id: id, archive: archive, host: host, options: options, throttle: newThrottle(), attempts: map[issuer.StepKey]attempts{},
 		lastExamined: map[label.LedgerID]clock.Instant{}, invalidSearches: map[label.LedgerID]invalidSearch{},
 	}
 }
@@ -165,7 +165,7 @@ func (r *Resolver) Advance(now clock.Instant, blockTime receipt.Timestamp, regis
 }
 
 // examineSecondSpends needs no ParkedDelay and has its own budget, so that neither lag nor a flood delays it.
-func (r *Resolver) examineSecondSpends(steps []ledger.ParkedStep) {
+func (r *Resolver) examineSecondSpends(steps []issuer.ParkedStep) {
 	for _, step := range steps {
 		previous := r.attempts[step.Key]
 		if previous.count >= urgentAttemptCount || r.host.IsAccused(step.Source) {
@@ -183,11 +183,11 @@ func (r *Resolver) scheduleScan(delay time.Duration) {
 }
 
 // selectStep adds step to selected, which keeps only the most urgent step of each author.
-func (r *Resolver) selectStep(selected []ledger.ParkedStep, step ledger.ParkedStep) []ledger.ParkedStep {
+func (r *Resolver) selectStep(selected []issuer.ParkedStep, step issuer.ParkedStep) []issuer.ParkedStep {
 	if r.attempts[step.Key].count == 0 {
 		r.scheduleScan(scanInterval)
 	}
-	index := slices.IndexFunc(selected, func(other ledger.ParkedStep) bool { return other.Author == step.Author })
+	index := slices.IndexFunc(selected, func(other issuer.ParkedStep) bool { return other.Author == step.Author })
 	if index < 0 {
 		return append(selected, step)
 	}
@@ -198,9 +198,9 @@ func (r *Resolver) selectStep(selected []ledger.ParkedStep, step ledger.ParkedSt
 }
 
 // selectSteps continues the scan, and returns each author's least examined due step.
-func (r *Resolver) selectSteps(now clock.Instant, registry Registry) (selected []ledger.ParkedStep) {
+func (r *Resolver) selectSteps(now clock.Instant, registry Registry) (selected []issuer.ParkedStep) {
 	remaining := scanStepCount
-	visit := func(step ledger.ParkedStep) bool {
+	visit := func(step issuer.ParkedStep) bool {
 		remaining--
 		r.scheduleScan(idleScanInterval)
 		if r.blockTime.Sub(step.ParkedAt) < r.options.ParkedDelay {
@@ -226,13 +226,13 @@ func (r *Resolver) selectSteps(now clock.Instant, registry Registry) (selected [
 		}
 	}
 	r.isMidScan, remaining = !isDone, scanStepCount/spilledStepCost
-	if registry.ScanSpilledSteps(r.spilledCursor, func(step ledger.ParkedStep) bool {
+	if registry.ScanSpilledSteps(r.spilledCursor, func(step issuer.ParkedStep) bool {
 		r.spilledCursor = step.Key[:]
 		return visit(step)
 	}) {
 		r.spilledCursor = nil
 	}
-	slices.SortStableFunc(selected, func(a, b ledger.ParkedStep) int {
+	slices.SortStableFunc(selected, func(a, b issuer.ParkedStep) int {
 		return cmp.Compare(r.lastExamined[a.Author], r.lastExamined[b.Author])
 	})
 	return selected
@@ -240,7 +240,7 @@ func (r *Resolver) selectSteps(now clock.Instant, registry Registry) (selected [
 
 // isMoreUrgent orders one author's steps. Its Exports usually just follow its other
 // parked steps, and an earlier step is the likelier cause of a later one.
-func (r *Resolver) isMoreUrgent(step, other *ledger.ParkedStep) bool {
+func (r *Resolver) isMoreUrgent(step, other *issuer.ParkedStep) bool {
 	return cmp.Or(
 		cmp.Compare(r.attempts[step.Key].count, r.attempts[other.Key].count),
 		cmp.Compare(other.Kind, step.Kind), // KindExport is the lowest.
@@ -250,14 +250,14 @@ func (r *Resolver) isMoreUrgent(step, other *ledger.ParkedStep) bool {
 
 // needsExamination is false for an Export whose author is already accused, and
 // for a step that only waits for another parked step.
-func (r *Resolver) needsExamination(step ledger.ParkedStep, registry Registry) bool {
+func (r *Resolver) needsExamination(step issuer.ParkedStep, registry Registry) bool {
 	if r.archive.Keyring.RetiredLedgers().Contains(step.Source) {
 		return false // Only the authority can relay the missing statement.
 	}
 	if step.Kind == message.KindExport {
 		return !r.host.IsAccused(step.Author)
 	}
-	key := ledger.StepKey{byte(message.KindExport)}
+	key := issuer.StepKey{byte(message.KindExport)}
 	copy(key[1:], step.Missing[:])
 	_, isExportParked := registry.FindParkedStep(key)
 	return !isExportParked
@@ -280,7 +280,7 @@ func computeBlockLimit(attempt int) int {
 	return 8 << (2 * attempt)
 }
 
-func (r *Resolver) examineStep(step ledger.ParkedStep, isUrgent bool) {
+func (r *Resolver) examineStep(step issuer.ParkedStep, isUrgent bool) {
 	if len(r.attempts) == maxTrackedSteps {
 		clear(r.attempts)
 	}
@@ -300,7 +300,7 @@ func (r *Resolver) examineStep(step ledger.ParkedStep, isUrgent bool) {
 }
 
 // getSubject returns what a statement of the given kind decides about the input of step.
-func getSubject(kind message.Kind, step *ledger.ParkedStep) proof.Subject {
+func getSubject(kind message.Kind, step *issuer.ParkedStep) proof.Subject {
 	if kind == message.KindExport {
 		return proof.Subject{Receipt: step.Input.ID, Version: step.Input.Version}
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/compaction"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/issuer"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	issuer label.LedgerID = iota
+	issuerID label.LedgerID = iota
 	liar
 	firstVictim
 	secondVictim
@@ -31,7 +31,7 @@ type testReplica struct {
 	network                        *testNetwork
 	blocks                         []*proof.Delivery
 	blockReadCount                 int
-	parked, secondSpends           []ledger.ParkedStep
+	parked, secondSpends           []issuer.ParkedStep
 	invalidHeight                  uint64
 	hasBacklog, hasLaggingChannels bool
 }
@@ -70,7 +70,7 @@ func (r *testReplica) readBlock(height uint64) ([]*proof.Delivery, []proof.State
 }
 
 func (r *testReplica) SendToResolver(to proof.ReplicaID, encoded []byte) {
-	if to.Ledger != issuer && to.Index < r.network.firstHonestIndex {
+	if to.Ledger != issuerID && to.Index < r.network.firstHonestIndex {
 		return
 	}
 	receiver := r.network.replicas[to.Ledger]
@@ -103,7 +103,7 @@ func (r *testReplica) RunInBackground(work, done func()) {
 	done()
 }
 
-func (r *testReplica) ScanParkedSteps(cursor uint64, visit func(ledger.ParkedStep) bool) (uint64, bool) {
+func (r *testReplica) ScanParkedSteps(cursor uint64, visit func(issuer.ParkedStep) bool) (uint64, bool) {
 	for int(cursor) < len(r.parked) {
 		cursor++
 		if !visit(r.parked[cursor-1]) {
@@ -113,7 +113,7 @@ func (r *testReplica) ScanParkedSteps(cursor uint64, visit func(ledger.ParkedSte
 	return cursor, true
 }
 
-func (r *testReplica) ListSecondSpends() []ledger.ParkedStep { return r.secondSpends }
+func (r *testReplica) ListSecondSpends() []issuer.ParkedStep { return r.secondSpends }
 
 func (r *testReplica) IsBacklogged() bool { return r.hasBacklog }
 
@@ -124,10 +124,10 @@ func (r *testReplica) ChannelProgress(label.LedgerID) (sendTime, appliedAt recei
 	return 0, appliedAt
 }
 
-func (r *testReplica) ScanSpilledSteps([]byte, func(ledger.ParkedStep) bool) bool { return true }
+func (r *testReplica) ScanSpilledSteps([]byte, func(issuer.ParkedStep) bool) bool { return true }
 
-func (r *testReplica) FindParkedStep(ledger.StepKey) (ledger.ParkedStep, bool) {
-	return ledger.ParkedStep{}, false
+func (r *testReplica) FindParkedStep(issuer.StepKey) (issuer.ParkedStep, bool) {
+	return issuer.ParkedStep{}, false
 }
 
 func (r *testReplica) ScanInvalidStatements(visit func(label.LedgerID, uint64) bool) {
@@ -142,14 +142,14 @@ func (n *testNetwork) sendStatement(from, to label.LedgerID, encoded []byte) {
 }
 
 func (n *testNetwork) parkStatement(from label.LedgerID, encoded []byte) {
-	n.sendStatement(from, issuer, encoded)
+	n.sendStatement(from, issuerID, encoded)
 	statement, err := transition.ParseStatement(prooftest.Network, from, encoded)
 	if err != nil {
 		n.t.Fatal(err)
 	}
 	step, state := &statement.Steps[0], &statement.States[0]
-	n.replicas[issuer].parked = append(n.replicas[issuer].parked, ledger.ParkedStep{
-		Key: ledger.StepKey(append(encoded[:1:1], step.Produced[0][:]...)), Kind: statement.Kind, Author: from, OrderID: statement.OrderID,
+	n.replicas[issuerID].parked = append(n.replicas[issuerID].parked, issuer.ParkedStep{
+		Key: issuer.StepKey(append(encoded[:1:1], step.Produced[0][:]...)), Kind: statement.Kind, Author: from, OrderID: statement.OrderID,
 		Missing: step.Consumed[0], Input: message.ReceiptVersion{ID: state.ID, Version: state.Version}, ParkedAt: receipt.Timestamp(n.now),
 	})
 }
@@ -157,7 +157,7 @@ func (n *testNetwork) parkStatement(from label.LedgerID, encoded []byte) {
 func (n *testNetwork) runFor(duration time.Duration) {
 	end := n.now.Add(duration)
 	for n.now < end {
-		n.now = min(end, n.replicas[issuer].Advance(n.now, receipt.Timestamp(n.now), n.replicas[issuer]))
+		n.now = min(end, n.replicas[issuerID].Advance(n.now, receipt.Timestamp(n.now), n.replicas[issuerID]))
 	}
 }
 
@@ -165,7 +165,7 @@ func (n *testNetwork) expectEvidence(expectedKind string) {
 	n.t.Helper()
 	actualKind := ""
 	for _, accusation := range n.accusations {
-		if _, err := accusation.VerifyAndDescribe(n.replicas[issuer].archive.Keyring); err != nil || accusation.Accused() != liar {
+		if _, err := accusation.VerifyAndDescribe(n.replicas[issuerID].archive.Keyring); err != nil || accusation.Accused() != liar {
 			n.t.Fatalf("evidence accuses ledger %d, with error %v", accusation.Accused(), err)
 		}
 		actualKind = accusation.KindName()
@@ -176,7 +176,7 @@ func (n *testNetwork) expectEvidence(expectedKind string) {
 }
 
 var (
-	inbound = prooftest.NewTransfer(prooftest.NewState(issuer, 1), liar)
+	inbound = prooftest.NewTransfer(prooftest.NewState(issuerID, 1), liar)
 	first   = prooftest.NewTransfer(inbound.Settled, firstVictim)
 	second  = prooftest.NewTransfer(inbound.Settled, secondVictim)
 )
@@ -187,11 +187,11 @@ func TestLiesBecomeEvidence(t *testing.T) {
 		sendMessages func(*testNetwork)
 	}{
 		"both_exports_sent": {"double_export", func(n *testNetwork) {
-			n.sendStatement(liar, issuer, first.Export)
+			n.sendStatement(liar, issuerID, first.Export)
 			n.parkStatement(liar, second.Export)
 		}},
 		"one_export_withheld": {"double_export", func(n *testNetwork) {
-			n.sendStatement(liar, issuer, first.Export)
+			n.sendStatement(liar, issuerID, first.Export)
 			n.sendStatement(liar, secondVictim, second.Export)
 			n.parkStatement(secondVictim, second.Settle)
 		}},
@@ -203,13 +203,13 @@ func TestLiesBecomeEvidence(t *testing.T) {
 		}},
 		"return_withheld": {"settle_and_return", func(n *testNetwork) {
 			back := prooftest.NewTransfer(first.Settled, liar)
-			n.sendStatement(liar, issuer, back.Settle)
+			n.sendStatement(liar, issuerID, back.Settle)
 			n.sendStatement(liar, firstVictim, back.Return)
 			n.parkStatement(firstVictim, back.Restore)
 		}},
 		"theft_sent": {"invalid_statement", func(n *testNetwork) {
-			n.sendStatement(liar, issuer, first.ForgedExport)
-			n.replicas[issuer].invalidHeight = 1
+			n.sendStatement(liar, issuerID, first.ForgedExport)
+			n.replicas[issuerID].invalidHeight = 1
 		}},
 		"theft_withheld": {"invalid_statement", func(n *testNetwork) {
 			n.sendStatement(liar, firstVictim, first.ForgedExport)
@@ -236,7 +236,7 @@ func TestMissingExportIsRelayedDespiteSilentReplica(t *testing.T) {
 	network.firstHonestIndex = 1
 	network.sendStatement(liar, firstVictim, first.Export)
 	network.parkStatement(firstVictim, first.Settle)
-	network.runFor(ledger.DisputeDelay - time.Second)
+	network.runFor(issuer.DisputeDelay - time.Second)
 	if len(network.relayed) == 0 || !bytes.Equal(network.relayed[0], first.Export) {
 		t.Fatalf("relayed %x, expected the Export before a dispute is due", network.relayed)
 	}
@@ -245,9 +245,9 @@ func TestMissingExportIsRelayedDespiteSilentReplica(t *testing.T) {
 
 func TestOldConflictIsFoundByLaterAttempts(t *testing.T) {
 	network := newTestNetwork(t)
-	network.sendStatement(liar, issuer, first.Export)
+	network.sendStatement(liar, issuerID, first.Export)
 	for range 100 {
-		network.sendStatement(firstVictim, issuer, first.Settle)
+		network.sendStatement(firstVictim, issuerID, first.Settle)
 	}
 	network.parkStatement(liar, second.Export)
 	network.runFor(3 * time.Second)
@@ -256,11 +256,11 @@ func TestOldConflictIsFoundByLaterAttempts(t *testing.T) {
 
 func TestFloodHasBoundedCostAndHidesNoOtherAuthor(t *testing.T) {
 	network := newTestNetwork(t)
-	replica := network.replicas[issuer]
+	replica := network.replicas[issuerID]
 	for index := range 10_000 {
-		replica.parked = append(replica.parked, ledger.ParkedStep{Key: ledger.StepKey{byte(index), byte(index >> 8)}, Kind: message.KindExport, Author: firstVictim})
+		replica.parked = append(replica.parked, issuer.ParkedStep{Key: issuer.StepKey{byte(index), byte(index >> 8)}, Kind: message.KindExport, Author: firstVictim})
 	}
-	network.sendStatement(liar, issuer, first.Export)
+	network.sendStatement(liar, issuerID, first.Export)
 	network.runFor(10 * time.Second)
 	if replica.blockReadCount > burstStepCount+40 {
 		t.Fatalf("the flood caused %d searches in 10 s, limit is %d", replica.blockReadCount, burstStepCount+40)
@@ -275,7 +275,7 @@ func TestOnlyAnIssuerGetsAStatement(t *testing.T) {
 	network.sendStatement(liar, firstVictim, first.Export)
 	request := proofRequest{first.ID, first.Settled.ID, receipt.TransitDigest(inbound.Settled.Digest(), first.ID, receipt.Position{}), false}
 	archive := network.replicas[firstVictim].archive
-	if forIssuer, forOther := len(archive.findProducer(&request, issuer)), len(archive.findProducer(&request, secondVictim)); forIssuer != 1 || forOther != 0 {
+	if forIssuer, forOther := len(archive.findProducer(&request, issuerID)), len(archive.findProducer(&request, secondVictim)); forIssuer != 1 || forOther != 0 {
 		t.Fatalf("the issuer gets %d statements and another ledger %d, expected 1 and 0", forIssuer, forOther)
 	}
 }
@@ -293,7 +293,7 @@ func FuzzHandleMessage(f *testing.F) {
 		network.firstHonestIndex = 1
 		network.parkStatement(firstVictim, first.Settle)
 		network.runFor(time.Second)
-		_ = network.replicas[issuer].HandleMessage(proof.ReplicaID{Ledger: firstVictim}, encoded)
+		_ = network.replicas[issuerID].HandleMessage(proof.ReplicaID{Ledger: firstVictim}, encoded)
 		network.expectEvidence("")
 	})
 }

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/issuer"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -61,7 +61,7 @@ func newThrottle() throttle {
 }
 
 // isExplainedByLag reports whether the statement that step lacks is probably in transit.
-func (r *Resolver) isExplainedByLag(step *ledger.ParkedStep, registry Registry) bool {
+func (r *Resolver) isExplainedByLag(step *issuer.ParkedStep, registry Registry) bool {
 	switch {
 	case r.blockTime.Sub(step.ParkedAt) >= maxLagDelay:
 		return false

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/issuer"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -13,9 +13,9 @@ import (
 func TestLagPostponesSearchesUpToALimit(t *testing.T) {
 	for _, hasBacklog := range []bool{false, true} {
 		network := newTestNetwork(t)
-		replica := network.replicas[issuer]
+		replica := network.replicas[issuerID]
 		replica.hasBacklog, replica.hasLaggingChannels = hasBacklog, !hasBacklog
-		network.sendStatement(liar, issuer, first.Export)
+		network.sendStatement(liar, issuerID, first.Export)
 		network.parkStatement(secondVictim, second.Settle)
 		network.sendStatement(liar, secondVictim, second.Export)
 		network.runFor(maxLagDelay)
@@ -30,11 +30,11 @@ func TestLagPostponesSearchesUpToALimit(t *testing.T) {
 func TestArchiveReadsStayWithinBudget(t *testing.T) {
 	const blockBytes, seconds = 4 << 20, 200
 	network := newTestNetwork(t)
-	replica := network.replicas[issuer]
-	network.sendStatement(liar, issuer, first.Export)
+	replica := network.replicas[issuerID]
+	network.sendStatement(liar, issuerID, first.Export)
 	replica.blocks[0].Encoded = make([]byte, blockBytes)
 	for index := range 150 {
-		replica.parked = append(replica.parked, ledger.ParkedStep{Key: ledger.StepKey{byte(index)}, Kind: message.KindExport, Author: firstVictim})
+		replica.parked = append(replica.parked, issuer.ParkedStep{Key: issuer.StepKey{byte(index)}, Kind: message.KindExport, Author: firstVictim})
 	}
 	for elapsed := 1; elapsed <= seconds; elapsed++ {
 		network.runFor(time.Second)
@@ -55,10 +55,10 @@ func TestArchiveReadsStayWithinBudget(t *testing.T) {
 
 func TestSecondSpendIsNotThrottled(t *testing.T) {
 	network := newTestNetwork(t)
-	replica := network.replicas[issuer]
+	replica := network.replicas[issuerID]
 	replica.hasBacklog, replica.budgetTime = true, network.now.Add(time.Hour)
-	network.replicas[secondVictim].servedBudgets[servedBudgetKey{requester: issuer}] = clock.TokenBucket(replica.budgetTime)
-	network.sendStatement(liar, issuer, first.Export)
+	network.replicas[secondVictim].servedBudgets[servedBudgetKey{requester: issuerID}] = clock.TokenBucket(replica.budgetTime)
+	network.sendStatement(liar, issuerID, first.Export)
 	network.sendStatement(liar, secondVictim, second.Export)
 	network.parkStatement(secondVictim, second.Settle)
 	replica.secondSpends = replica.parked

@@ -9,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/issuer"
 	"github.com/tevora-clearing/tessera/message"
 )
 
@@ -20,7 +21,7 @@ var ErrUpgradePending = errors.New("the ledger has not committed its upgrade blo
 
 // Ledger is the state that a migration of warrant numbers changes.
 type Ledger interface {
-	GetWarrantMigration() ledger.WarrantMigration
+	GetWarrantMigration() issuer.WarrantMigration
 	ListUnmigratedWarrants(start, end uint64) (indexKeys []uint64, isLastRange bool)
 }
 

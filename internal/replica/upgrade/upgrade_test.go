@@ -9,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/issuer"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/internal/testkit/archivetest"
@@ -35,8 +36,8 @@ func newFixture(t *testing.T, unmigratedNumbers ...string) *fixture {
 	return f
 }
 
-func (f *fixture) GetWarrantMigration() ledger.WarrantMigration {
-	return ledger.WarrantMigration{HasStarted: true, UnmigratedCount: len(f.unmigratedNumbers)}
+func (f *fixture) GetWarrantMigration() issuer.WarrantMigration {
+	return issuer.WarrantMigration{UnmigratedCount: len(f.unmigratedNumbers)}
 }
 
 func (f *fixture) ListUnmigratedWarrants(_, _ uint64) (indexKeys []uint64, isLastRange bool) {

@@ -12,7 +12,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -30,7 +30,7 @@ type Engine interface {
 // Ledger holds the decisions on unexpired requests, including those of an uncommitted block.
 type Ledger interface {
 	PrefetchDecision(id *receipt.OrderID)
-	FindDecision(id receipt.OrderID) (height uint64, state ledger.DecisionState)
+	FindDecision(id receipt.OrderID) (height uint64, state state.DecisionState)
 	PrefetchRegistration(id *receipt.OrderID)
 	FindRegistration(id receipt.OrderID) (height uint64, isOpen bool)
 	IsOrderAbandoned(id receipt.OrderID, destination label.LedgerID, issuers label.Set) bool
@@ -168,9 +168,9 @@ func (s *Set) AddWatch(to session.Reply, id receipt.OrderID) {
 		return
 	}
 	w := s.startWatch(s.decisions, waiter{Reply: to}, id)
-	height, state := s.ledger.FindDecision(id)
+	height, decided := s.ledger.FindDecision(id)
 	switch {
-	case state == ledger.DecisionNone:
+	case decided == state.DecisionNone:
 		// An uncommitted block past the deadline may have pruned the decision.
 		w.isComplete = s.engine.ExecutedTime() <= id.Deadline()
 		s.maybeExpireWatch(w)

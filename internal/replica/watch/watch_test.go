@@ -5,7 +5,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/internal/testkit/looptest"
@@ -45,11 +45,11 @@ func (s *fakeState) ExecutedTime() receipt.Timestamp          { return s.blockTi
 func (*fakeState) PrefetchDecision(*receipt.OrderID)          {}
 func (s *fakeState) ReadCommit(uint64) (_, _ []byte, _ error) { return nil, nil, s.readErr }
 
-func (s *fakeState) FindDecision(receipt.OrderID) (uint64, ledger.DecisionState) {
+func (s *fakeState) FindDecision(receipt.OrderID) (uint64, state.DecisionState) {
 	if s.decisionHeight == 0 {
-		return 0, ledger.DecisionNone
+		return 0, state.DecisionNone
 	}
-	return s.decisionHeight, ledger.DecisionSettled
+	return s.decisionHeight, state.DecisionSettled
 }
 
 // startWatch watches the zero ID, whose deadline is 0.

@@ -9,7 +9,8 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/health"
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/internal/devnet"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/block"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/issuer"
 	"github.com/tevora-clearing/tessera/internal/testkit/planted"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -17,7 +18,7 @@ import (
 
 func TestPartitionDisputeClears(t *testing.T) {
 	cluster, s := startScript(t)
-	ctx, cancel := context.WithTimeout(t.Context(), ledger.SilenceTimeout+recoveryTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), block.SilenceTimeout+recoveryTimeout)
 	defer cancel()
 	s.ctx = ctx
 	state := s.buyConfirmedReceipt()
@@ -40,7 +41,7 @@ func TestPartitionDisputeClears(t *testing.T) {
 
 // TestIssuerFaultsCauseNoDispute keeps a Settle parked at the issuer for longer than DisputeDelay, under load.
 func TestIssuerFaultsCauseNoDispute(t *testing.T) {
-	const parkedDuration = ledger.DisputeDelay + 2*time.Second
+	const parkedDuration = issuer.DisputeDelay + 2*time.Second
 	cluster, s := startScript(t)
 	trader, err := newDemoTrader(cluster.Directory)
 	expectNoError(t, err)

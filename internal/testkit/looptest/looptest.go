@@ -51,10 +51,21 @@ func (h *Host) RunInBackground(work func(), done func(now clock.Reading)) {
 	})
 }
 
-// FinishTasks runs the queued background tasks, and returns their number.
-func (h *Host) FinishTasks() int {
+// RunOnStage is RunInBackground.
+func (h *Host) RunOnStage(_ eventloop.Stage, work func(), done func(now clock.Reading)) {
+	h.RunInBackground(work, done)
+}
+
+// TakeTasks removes the queued background tasks, for the test to run.
+func (h *Host) TakeTasks() []func() {
 	tasks := h.tasks
 	h.tasks = nil
+	return tasks
+}
+
+// FinishTasks runs the queued background tasks, and returns their number.
+func (h *Host) FinishTasks() int {
+	tasks := h.TakeTasks()
 	for _, task := range tasks {
 		task()
 	}

@@ -9,6 +9,8 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/source"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
@@ -160,7 +162,7 @@ func (d *dishonestNetwork) checkSafety() soundness.Ledgers {
 	}
 	for _, order := range d.orders {
 		if destination := current[order.request.Order.Header.Destination]; destination != nil {
-			if _, state := destination.FindDecision(order.id); state == ledger.DecisionSettled {
+			if _, state := destination.FindDecision(order.id); state == state.DecisionSettled {
 				d.checker.RecordSettlement(order.id)
 			}
 		}
@@ -204,7 +206,7 @@ func (d *dishonestNetwork) checkConvergence() error {
 		if faulty := current[id].FaultyLedgers(); faulty != d.provedFaulty {
 			return fmt.Errorf("ledger %d holds ledgers %v faulty, expected %v", id, faulty, d.provedFaulty)
 		}
-		current[id].ScanOpenExports(0, func(export ledger.OpenExport) bool {
+		current[id].ScanOpenExports(0, func(export source.OpenExport) bool {
 			if d.honest.Contains(export.Destination) {
 				err = fmt.Errorf("ledger %d has an open export to an honest ledger: %+v", id, export)
 			}

@@ -132,7 +132,7 @@ func (c *Checker) CheckDetection(honest Ledgers) error {
 				return fmt.Errorf("has label %v and is not confirmed", view.Label)
 			}
 			for issuer := range view.State.Backing.Issuers().Intersect(honestIDs).All() {
-				if isUnflagged(view) && !honest[issuer].IsRegistered(view.State.Digest()) {
+				if isUnflagged(view) && !honest[issuer].IsRegistered(&view.State) {
 					return fmt.Errorf("is not in the registry of issuer %d, and is neither tainted nor disputed", issuer)
 				}
 			}
@@ -149,9 +149,11 @@ func CheckMetalIsLive(honest Ledgers) error {
 		for _, holder := range honest {
 			holder.ScanReceipts(0, func(view *message.ReceiptView) bool {
 				index := slices.IndexFunc(view.State.Backing, func(share receipt.Share) bool { return share.Issuer == id })
-				if view.Status == message.StatusActive && issuer.IsRegistered(view.State.Digest()) {
+				if view.Status == message.StatusActive && issuer.IsRegistered(&view.State) {
 					quantity += view.State.Backing[index].Quantity
-					digestCount++
+					if view.State.Controller != id { // A receipt at its issuer has no entry.
+						digestCount++
+					}
 				}
 				return true
 			})
@@ -160,7 +162,7 @@ func CheckMetalIsLive(honest Ledgers) error {
 		for _, total := range issuer.ListIssuerTotals() {
 			outstanding += total.Issued.Uint64() - total.Redeemed.Uint64()
 		}
-		registeredCount := issuer.CountRecords().RegisteredDigests
+		registeredCount := issuer.CountRecords().RegistryEntries
 		if quantity != outstanding || digestCount != registeredCount {
 			return fmt.Errorf("%w: %d live receipts hold %d of issuer %d, expected %d that hold %d", ErrViolation, digestCount, quantity, id, registeredCount, outstanding)
 		}

@@ -90,6 +90,17 @@ func (s *State) ResolveID(id receipt.ID) (key receipt.ID, slot receipt.Slot) {
 	return key, slot
 }
 
+// findSlot returns the slot that a read of source reports.
+func (s *State) findSlot(source *Record) receipt.Slot {
+	switch {
+	case source.IsSecondary:
+		return receipt.GetIssuerSlot(source.State.Backing[0].Issuer)
+	case s.GetSecondaryIssuers(source.State.ID).IsEmpty():
+		return receipt.NoSlot
+	}
+	return receipt.PrimarySlot
+}
+
 // findReceiptID returns the ID to which key belongs, or key if that is not a known slot key.
 func (s *State) findReceiptID(key receipt.ID) receipt.ID {
 	if key.IsSlotKey() {

@@ -73,6 +73,7 @@ func (v *View) newViewDecoder() func(key, head []byte) *message.ReceiptView {
 	return func(key, head []byte) *message.ReceiptView {
 		v.state.DecodeRecord(key, head, &buffer)
 		v.state.FillView(&view, &buffer)
+		view.Slot = v.state.findSlot(&buffer)
 		return &view
 	}
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// FuzzParseTransfer compares ParseTransfer with Parse, among other transfers in one hasher.
-func FuzzParseTransfer(f *testing.F) {
+// FuzzOrderIDHasher compares the IDs of Check and the hasher with ComputeID, among other transfers in one hasher.
+func FuzzOrderIDHasher(f *testing.F) {
 	overflowing := messagetest.NewState(3)
 	overflowing.Version = math.MaxUint64
 	for kind := message.KindExport; kind <= message.KindConfirm; kind++ {
@@ -21,35 +21,35 @@ func FuzzParseTransfer(f *testing.F) {
 			f.Add(messagetest.NewMessage(kind, states...).AppendTo(nil), uint8(20*kind))
 		}
 	}
-	var hasher transition.TransferHasher
+	var hasher transition.OrderIDHasher
 	f.Fuzz(func(t *testing.T, input []byte, otherCount uint8) {
 		messages := [][]byte{input}
 		for number := range otherCount {
 			messages = append(messages, messagetest.NewMessage(message.KindExport+message.Kind(number%3/2), messagetest.NewState(number)).AppendTo(nil))
 		}
 		var reused transition.Statement
-		var accepted []*transition.Statement
+		var expectedIDs []receipt.OrderID
 		for _, author := range []label.LedgerID{messagetest.Source, messagetest.Destination, messagetest.Source} {
 			for _, encoded := range messages {
-				parsed, err := transition.ParseStatement(messagetest.Network, author, encoded)
-				expected := err == nil && parsed.Kind <= message.KindSettle && parsed.Order.IsComplete() && parsed.Order.IsSingleTransfer() && parsed.Steps[0].Err == nil
-				switch actual, actualErr := reused.ParseTransfer(messagetest.Network, author, encoded); {
-				case actual != expected || (actualErr == nil) != (err == nil):
-					t.Fatalf("%x from ledger %d: ParseTransfer returns %t and %v, expected %t and %v", encoded, author, actual, actualErr, expected, err)
-				case actual:
-					hasher.AddStatement(messagetest.Network, &reused, len(accepted)%2 == 0)
-					accepted = append(accepted, parsed)
-				case err == nil && (reused.OrderID != parsed.OrderID || !slices.Equal(reused.Digests(), parsed.Digests())):
-					t.Fatalf("%x from ledger %d: ParseTransfer and Parse compute different digests", encoded, author)
+				lacksID, err := reused.Check(messagetest.Network, author, encoded)
+				if err != nil || !reused.Kind.IsStatement() {
+					continue
+				}
+				parsed, _ := message.ParseMessage(encoded)
+				expectedID, err := parsed.Order.ComputeID(messagetest.Network)
+				switch {
+				case err != nil || lacksID != (parsed.Order.IsComplete() && parsed.Order.IsSingleTransfer()):
+					t.Fatalf("%x from ledger %d: Check returns lacksID %t, and the error of ComputeID is %v", encoded, author, lacksID, err)
+				case lacksID:
+					hasher.AddTransfer(messagetest.Network, &reused.Order.Order, &reused.States[0])
+					expectedIDs = append(expectedIDs, expectedID)
+				case reused.OrderID != expectedID:
+					t.Fatalf("%x from ledger %d: order ID is %v, expected %v", encoded, author, reused.OrderID, expectedID)
 				}
 			}
 		}
-		digests := hasher.ComputeDigests()
-		for index, expected := range accepted {
-			consumed, produced := transition.SelectStepDigests(expected.Kind, &digests[index])
-			if digests[index].OrderID != expected.OrderID || !slices.Equal([]receipt.Digest{consumed, produced}, expected.Digests()) {
-				t.Fatalf("%v %d: digests are %v, expected order %v and %v", expected.Kind, index, digests[index], expected.OrderID, expected.Digests())
-			}
+		if actualIDs := hasher.ComputeIDs(); !slices.Equal(actualIDs, expectedIDs) {
+			t.Fatalf("order IDs are %v, expected %v", actualIDs, expectedIDs)
 		}
 	})
 }
@@ -58,15 +58,15 @@ func FuzzParseTransfer(f *testing.F) {
 func BenchmarkParse(b *testing.B) {
 	export, settle := messagetest.NewMessage(message.KindExport, messagetest.NewState(1)).AppendTo(nil), messagetest.NewMessage(message.KindSettle, messagetest.NewState(1)).AppendTo(nil)
 	var statement transition.Statement
-	var hasher transition.TransferHasher
+	var hasher transition.OrderIDHasher
 	for name, parse := range map[string]func(label.LedgerID, []byte) bool{
 		"separately": func(author label.LedgerID, encoded []byte) bool {
 			return statement.Parse(messagetest.Network, author, encoded) == nil
 		},
 		"together": func(author label.LedgerID, encoded []byte) bool {
-			isTransfer, _ := statement.ParseTransfer(messagetest.Network, author, encoded)
+			isTransfer, _ := statement.Check(messagetest.Network, author, encoded)
 			if isTransfer {
-				hasher.AddStatement(messagetest.Network, &statement, false)
+				hasher.AddTransfer(messagetest.Network, &statement.Order.Order, &statement.States[0])
 			}
 			return isTransfer
 		},
@@ -82,7 +82,7 @@ func BenchmarkParse(b *testing.B) {
 						b.Fatal("a valid statement was rejected")
 					}
 				}
-				hasher.ComputeDigests()
+				hasher.ComputeIDs()
 			}
 		})
 	}
