@@ -10,7 +10,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/source"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
+	ledgerstate "github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
@@ -162,7 +162,7 @@ func (d *dishonestNetwork) checkSafety() soundness.Ledgers {
 	}
 	for _, order := range d.orders {
 		if destination := current[order.request.Order.Header.Destination]; destination != nil {
-			if _, state := destination.FindDecision(order.id); state == state.DecisionSettled {
+			if _, state := destination.FindDecision(order.id); state == ledgerstate.DecisionSettled {
 				d.checker.RecordSettlement(order.id)
 			}
 		}
