@@ -39,6 +39,8 @@ type Ledger interface {
 	CheckRequest(request *ledger.PreparedRequest, now receipt.Timestamp) error
 	FindRequestHeight(id receipt.OrderID) uint64
 	ListAwaitedLedgers(encoded []byte) label.Set
+	// HasUnconfirmedInput reports whether an encoded order has an ACTIVE input here that an issuer has yet to confirm.
+	HasUnconfirmedInput(encoded []byte) bool
 }
 
 // Config is what New needs.
@@ -121,8 +123,9 @@ type Pool struct {
 	// batchedCount counts those, and the verified ones whose admission waits for the tables.
 	batchedCount int
 	// queue is in order of arrival.
-	queue []*pooledRequest
-	byID  map[receipt.OrderID]*pooledRequest
+	queue     []*pooledRequest
+	byID      map[receipt.OrderID]*pooledRequest
+	undecided undecidedOrders
 	// forwarded has the requests of queue that each replica has forwarded, in that order.
 	forwarded       [proof.ReplicaCount][]*pooledRequest
 	replicaSessions [proof.ReplicaCount]*session.Session
@@ -148,7 +151,7 @@ type Pool struct {
 // New returns an empty Pool.
 func New(loop *eventloop.Loop, config Config) *Pool {
 	p := &Pool{loop: loop, config: config, byID: map[receipt.OrderID]*pooledRequest{}, congestedPeers: config.FindCongestedPeers()}
-	p.oldestTimerStart = clock.Never
+	p.oldestTimerStart, p.undecided.ids = clock.Never, map[receipt.OrderID]bool{}
 	p.invalidBudget = newByteBudget(invalidBytesPerSecond, invalidBurstBytes)
 	p.reserveBudget = newByteBudget(reserveBytesPerSecond, reserveBurstBytes)
 	p.usedReserveBytes = map[receipt.PublicKey]int{}
@@ -165,7 +168,7 @@ func (p *Pool) ArrivalCount() int { return len(p.arrivals) + p.batchedCount }
 func (p *Pool) QueuedCount() int { return len(p.queue) }
 
 // Len returns the number of all pending requests.
-func (p *Pool) Len() int { return p.ArrivalCount() + len(p.queue) }
+func (p *Pool) Len() int { return p.ArrivalCount() + len(p.queue) + len(p.undecided.orders) }
 
 // InvalidCount returns how many requests were refused as invalid.
 func (p *Pool) InvalidCount() uint64 { return p.invalidCount }
@@ -196,6 +199,8 @@ func (p *Pool) MarkCommitted(committed []ledger.PreparedRequest) {
 func (p *Pool) RemoveCommitted() {
 	p.committedQuotaCount = p.CountCommittedQuotas()
 	p.updateBacklogLimits()
+	p.keepUndecidedOrders()
+	p.retryUndecidedOrders()
 	p.adoptState(func(request *pooledRequest) bool { return request.isCommitted })
 }
 
@@ -232,6 +237,7 @@ func (p *Pool) removeRequests(isObsolete func(*pooledRequest) bool) {
 func (p *Pool) Sweep() {
 	blockTime := p.config.Engine.NextBlockTime()
 	p.removeRequests(func(request *pooledRequest) bool { return request.ID.Deadline() < blockTime })
+	p.retryUndecidedOrders()
 	p.maybeRepeatForwards()
 	p.updateTimers()
 }

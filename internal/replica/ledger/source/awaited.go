@@ -1,6 +1,7 @@
 package source
 
 import (
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 )
@@ -14,4 +15,19 @@ func (e *Exports) ListAwaitedLedgers(encoded []byte) label.Set {
 	}
 	e.shared.RefreshCache()
 	return e.shared.SelectAwaitedIssuers(&request.Order).Union(label.NewSet(request.Order.Header.Destination))
+}
+
+// HasUnconfirmedInput reports whether an encoded order has an ACTIVE input at this ledger that an issuer has yet to confirm.
+func (e *Exports) HasUnconfirmedInput(encoded []byte) bool {
+	request, err := message.ParseRequest(encoded)
+	if err != nil {
+		return false
+	}
+	var record state.Record
+	for _, input := range request.Order.Inputs {
+		if input.Source == e.shared.ID && e.shared.LoadActiveInput(input, &record) == message.ReasonNone && !record.PendingIssuers.IsEmpty() {
+			return true
+		}
+	}
+	return false
 }

@@ -21,7 +21,7 @@ func (r *Rules) HandleOrder(orderID *receipt.OrderID, encoded []byte, selector *
 	order := &r.request.Order
 	cause, isUndecided := r.checkOrder(orderID, order)
 	if isUndecided {
-		return // Its client sends it again.
+		return // The replica that has its client proposes it again.
 	}
 	r.OwnerKeys = indexkey.AppendRequestOwnerKeys(r.OwnerKeys, &r.request)
 	if cause.IsSet() {
