@@ -72,6 +72,7 @@ const (
 	// destination), Ledgers (the issuers in the order's header) and OutputsHash. A destination emits none for its own backing.
 	EventRegistered
 	// EventStranded precedes an EventReclaimed. It has Receipts: those of the replaced states that have several issuers.
+	// A registry keeps no labels, so each names only its controller.
 	EventStranded
 	// EventRetired is in no block: a client adds it to a feed, for the retired Ledger. It ends Versions, which order ID
 	// exported there. Without Versions, it ends every receipt that earlier events have left at Ledger or exported to it.

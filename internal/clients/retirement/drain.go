@@ -107,8 +107,8 @@ func (d *drain) listUnsealed(retired label.LedgerID) (unsealed label.Set) {
 
 // checkEntriesAreLocated fails while issuer awaits reports of old states, because a seal ends those of the retired ledger.
 func (d *drain) checkEntriesAreLocated(ctx context.Context, issuer label.LedgerID) error {
-	answers := queryReplicas[reclaim.Unlocated](ctx, d.network, issuer, reclaim.QueryUnlocated, nil)
-	if countMatches(answers, func(answer reclaim.Unlocated) bool { return answer.Count > 0 }) > proof.MaxFaultyReplicas {
+	answers := queryReplicas[reclaim.UnlocatedPage](ctx, d.network, issuer, reclaim.QueryUnlocated, []byte("0"))
+	if countMatches(answers, func(answer reclaim.UnlocatedPage) bool { return answer.Count > 0 }) > proof.MaxFaultyReplicas {
 		return fmt.Errorf("%w: it has receipts from before rules version 3 that no ledger has reported to it yet; repeat the command once all ledgers have upgraded", ErrUnsafeSeal)
 	}
 	return ctx.Err()

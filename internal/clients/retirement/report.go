@@ -35,7 +35,9 @@ type Report struct {
 // UnlocatedEntries are those that Issuer cannot reclaim, because it knows neither their owners nor their ledgers.
 type UnlocatedEntries struct {
 	Issuer label.LedgerID `json:"issuer"`
-	reclaim.Unlocated
+	Count  int            `json:"count"`
+	// Digests holds up to reclaim.MaxUnlocatedDigests of them.
+	Digests []receipt.Digest `json:"digests"`
 }
 
 type holdingKey struct {

@@ -72,13 +72,6 @@ func RetireLedger(ctx context.Context, config Config, retirement *proof.Retireme
 	return r.report.buildReport(r.retired), err
 }
 
-// EstimateReclaims returns what RetireLedger would report for ledger if its open orders were refused. It submits nothing.
-func EstimateReclaims(ctx context.Context, config Config, ledger label.LedgerID) (Report, error) {
-	r := newRun(config, ledger)
-	err := r.callLedgers(ctx, r.remaining, r.estimateStranded)
-	return r.report.buildReport(r.retired), err
-}
-
 // callLedgers joins the errors of all calls.
 func (r *run) callLedgers(ctx context.Context, ledgers label.Set, call func(context.Context, label.LedgerID) error) error {
 	var group errgroup.Group

@@ -50,19 +50,6 @@ func (r *run) listStranded(ctx context.Context, issuer label.LedgerID, visit fun
 	}
 }
 
-func (r *run) estimateStranded(ctx context.Context, issuer label.LedgerID) error {
-	err := r.listStranded(ctx, issuer, func(page *reclaim.StrandedPage) error {
-		for index := range page.States {
-			r.report.addShare(&page.States[index], issuer)
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return r.reportUnlocated(ctx, issuer)
-}
-
 // reclaimStranded returns once a pass over issuer's registry has found no stranded entry.
 func (r *run) reclaimStranded(ctx context.Context, issuer label.LedgerID) error {
 	for passCount := 1; ; passCount++ {
@@ -126,9 +113,18 @@ func (r *run) submitReclaims(ctx context.Context, issuer label.LedgerID, ids []r
 }
 
 func (r *run) reportUnlocated(ctx context.Context, issuer label.LedgerID) error {
-	unlocated, err := queryLedger[reclaim.Unlocated](ctx, r.Network, issuer, reclaim.QueryUnlocated, nil)
-	if err == nil && unlocated.Count > 0 {
-		r.report.addUnlocated(UnlocatedEntries{issuer, unlocated})
+	entries := UnlocatedEntries{Issuer: issuer}
+	for slot, isLast := uint64(0), false; !isLast; {
+		page, err := queryLedger[reclaim.UnlocatedPage](ctx, r.Network, issuer, reclaim.QueryUnlocated, slot)
+		if err != nil {
+			return err
+		}
+		entries.Count = page.Count
+		entries.Digests = append(entries.Digests, page.Digests[:min(len(page.Digests), reclaim.MaxUnlocatedDigests-len(entries.Digests))]...)
+		slot, isLast = page.NextSlot, page.NextSlot <= slot || len(entries.Digests) == reclaim.MaxUnlocatedDigests
 	}
-	return err
+	if entries.Count > 0 {
+		r.report.addUnlocated(entries)
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package reclaim
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
@@ -15,11 +16,13 @@ const (
 	QueryProgress = "retirement/progress"
 	// QueryStranded takes the JSON of a StrandedQuery, and returns an encoded StrandedPage.
 	QueryStranded = "retirement/stranded"
-	// QueryUnlocated has no body, and returns the JSON of an Unlocated.
+	// QueryUnresolved takes an UnresolvedQuery, and returns an UnresolvedPage. Both are JSON.
+	QueryUnresolved = "retirement/unresolved"
+	// QueryUnlocated takes a slot, and returns an UnlocatedPage. Both are JSON.
 	QueryUnlocated = "retirement/unlocated"
 )
 
-// MaxUnlocatedDigests bounds Unlocated.Digests.
+// MaxUnlocatedDigests bounds the unlocated digests that a retirement lists for one issuer.
 const MaxUnlocatedDigests = 1024
 
 // Progress is how far a ledger has taken the retirements.
@@ -28,18 +31,38 @@ type Progress struct {
 	Seals map[label.LedgerID]label.Set `json:"seals"`
 	// IsResolving means that an open order can still strand an entry without a further Sealed message.
 	IsResolving bool `json:"is_resolving"`
-
-	Clocks          map[label.LedgerID]receipt.Timestamp `json:"-"`
-	HasParkedExport bool                                 `json:"-"`
-	KeepsExports    bool                                 `json:"-"`
-	EarlierSeals    label.Set                            `json:"-"`
 }
 
-// Unlocated describes the registry entries from before rules version 3 whose state the issuer has not learned.
-type Unlocated struct {
-	Count int `json:"count"`
-	// Digests holds the first MaxUnlocatedDigests of them.
+// UnlocatedPage describes the registry entries from before rules version 3 whose state the issuer has not learned.
+type UnlocatedPage struct {
+	// Count is that of all pages.
+	Count   int              `json:"count"`
 	Digests []receipt.Digest `json:"digests"`
+	// NextSlot is where the next page starts, or 0 after the last one.
+	NextSlot uint64 `json:"next_slot"`
+}
+
+// UnresolvedQuery selects, for a dry run, the states that a StrandedQuery omits until the seals have ended their orders:
+// the inputs of open orders from or to one of Retired, and the entries that rules version 3 has left as digests.
+type UnresolvedQuery struct {
+	Retired label.Set `json:"retired"`
+	Cursor  Cursor    `json:"cursor"`
+}
+
+// Cursor is a position in a series of tables. Its zero value is the start.
+type Cursor struct {
+	// Part counts the records in memory and those on disk of each table. Slot is within the former and AfterKey within the latter.
+	Part     uint8  `json:"part"`
+	Slot     uint64 `json:"slot"`
+	AfterKey []byte `json:"after_key"`
+}
+
+// UnresolvedPage answers an UnresolvedQuery.
+type UnresolvedPage struct {
+	// States is what ParseStates decodes.
+	States []byte `json:"states"`
+	// Next is nil after the last page.
+	Next *Cursor `json:"next"`
 }
 
 // StrandedQuery selects the registry entries, from StartSlot on, that are stranded or rest at one of Retired.
@@ -65,11 +88,16 @@ func EncodeStrandedPage(nextSlot uint64, encodedStates []byte) []byte {
 // ParseStrandedPage decodes a result of EncodeStrandedPage.
 func ParseStrandedPage(encoded []byte) (StrandedPage, error) {
 	reader := codec.NewReader(encoded)
-	page := StrandedPage{NextSlot: reader.ReadUint64()}
-	for reader.Len() > 0 && reader.Err() == nil {
-		var state receipt.State
-		reader.Advance(state.DecodeAt(reader.Position()))
-		page.States = append(page.States, state)
+	nextSlot := reader.ReadUint64()
+	states, err := ParseStates(reader.ReadFixed(reader.Len()))
+	return StrandedPage{nextSlot, states}, cmp.Or(reader.Finish(), err)
+}
+
+// ParseStates decodes concatenated states.
+func ParseStates(encoded []byte) (states []receipt.State, err error) {
+	for offset := 0; offset < len(encoded) && err == nil; {
+		states = append(states, receipt.State{})
+		offset, err = states[len(states)-1].DecodeAt(encoded, offset)
 	}
-	return page, reader.Finish()
+	return states, err
 }

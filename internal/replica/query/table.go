@@ -3,6 +3,7 @@ package query
 import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/message"
 )
 
@@ -82,6 +83,11 @@ var definitions = map[string]definition{
 	auditquery.QueryObservations: {roleOperator, costArchive, decodeJSON((*Service).handleObservations)},
 	auditquery.QueryHeightBefore: {roleOperator, costArchive, decodeJSON((*Service).handleHeightBefore)},
 	auditquery.QueryEvents:       {roleOperator, costArchive, decodeJSON((*Service).handleEvents)},
+
+	reclaim.QueryProgress:   {roleOperator, costState | costScan, decodeJSON((*Service).handleRetirementProgress)},
+	reclaim.QueryStranded:   {roleOperator, costState | costScan, decodeJSON((*Service).handleStranded)},
+	reclaim.QueryUnresolved: {roleOperator, costState | costScan, decodeJSON((*Service).handleUnresolved)},
+	reclaim.QueryUnlocated:  {roleOperator, costState | costScan, decodeJSON((*Service).handleUnlocated)},
 }
 
 // getMaxBodyBytes bounds the time in which the event loop decodes a query of kind.

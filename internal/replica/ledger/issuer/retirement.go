@@ -183,6 +183,7 @@ func (r *Rules) HandleReclaim(id receipt.OrderID, ids []receipt.ID, signature *r
 	created.Label.Removed = r.Known.Subtract(label.NewSet(r.ID))
 	event := message.Event{Kind: message.EventReclaimed, ID: id, Ledgers: created.Label.Removed}
 	r.views = r.views[:0]
+	var shared []message.ReceiptView
 	for index := range ids {
 		if !r.loadEntry(&ids[index], &r.entry) || !r.entry.isStranded(r.Retired) {
 			continue
@@ -193,12 +194,18 @@ func (r *Rules) HandleReclaim(id receipt.OrderID, ids []receipt.ID, signature *r
 			continue
 		}
 		replacement.Terms = stranded.Terms
+		if len(stranded.Backing) > 1 {
+			shared = append(shared, message.ReceiptView{Status: message.StatusActive, State: stranded.Clone(), Label: label.New(stranded.Controller)})
+		}
 		r.entries.DeleteRecord(stranded.ID[:])
 		r.createReceipt(&created, &replacement)
 		event.Inputs = append(event.Inputs, message.SettledInput{
 			ReceiptVersion: message.ReceiptVersion{ID: stranded.ID, Version: stranded.Version},
 			OwnerPrefix:    [12]byte(stranded.Owner[:]), Source: stranded.Controller, FirstOutput: len(event.Inputs), OutputCount: 1,
 		})
+	}
+	if len(shared) > 0 { // Their owners cannot tell from the replacements what they have not got back.
+		r.EmitEvent(&message.Event{Kind: message.EventStranded, Receipts: shared})
 	}
 	event.Receipts = r.views
 	r.CompleteRequest(&event)
