@@ -67,7 +67,7 @@ func (r *Replica) buildPayload() ([]byte, *execution.Inputs) {
 	inputs.Requests, inputs.Deliveries = requests, r.backpressure.LimitDeliveries(r.endpoint, deliveries)
 	payload := inputs.EncodePayload()
 	isFull := len(requests) < r.pool.SelectableCount() || len(payload) > min(blockdata.MaxDeliveryBytes*7/8, maxBytes/2) || r.ledgerTimer <= r.engine.CommittedTime()
-	r.pacer.RecordProposal(r.loop.Now(), isFull)
+	r.pacer.RecordProposal(r.loop.Now(), len(payload), isFull)
 	return payload, inputs
 }
 

@@ -73,6 +73,12 @@ func (p *Pacer) GetLinger() time.Duration {
 	return clampDuration(linger, p.minLinger, maxLingerFactor*p.minLinger)
 }
 
+// getWatchLinger lets a watch wait longer for other entries, because its event is blocks away, unless those take no longer.
+func (p *Pacer) getWatchLinger() time.Duration {
+	linger := p.GetLinger()
+	return clampDuration(p.outcome.average/2, linger, 2*linger)
+}
+
 // addDirectSample records an answer to an entry that involved no other ledger.
 func (p *Pacer) addDirectSample(estimate *latencyEstimate, startedAt, now time.Duration) {
 	estimate.addSample(startedAt, now)

@@ -167,8 +167,7 @@ func (m *Machine) sendTracker(t *tracker, replica uint8) {
 	t.sent.Add(replica)
 	// Past the deadline, a repeated submission would only cost a signature check.
 	if t.isWatch || m.now >= t.ExpiresAt && (t.submitted.Contains(replica) || t.expired != 0) {
-		// The outcome is two blocks away, so a watch can wait for other entries.
-		m.host.SendEntry(replica, m.buildWatch(t), 2*m.Pacer.GetLinger())
+		m.host.SendEntry(replica, m.buildWatch(t), m.Pacer.getWatchLinger())
 		return
 	}
 	t.submitted.Add(replica)

@@ -12,6 +12,10 @@ import (
 const (
 	// burstBlocks is how many blocks a ledger that was idle commits without waiting.
 	burstBlocks = 8
+	// A block below tokenPayloadBytes takes only its fraction of a token, because waiting does not fill the
+	// blocks of orders that depend on each other. Independent load soon exceeds that size (journal/pushed-outcomes.md).
+	tokenPayloadBytes = 8 << 10
+	minTokenDivisor   = 8
 	// intervalPerOverhead stretches the block interval when commits are slow,
 	// so that a machine short of CPU spends it on requests and not on blocks.
 	intervalPerOverhead = 16
@@ -88,12 +92,14 @@ func interpolateInterval(first, last time.Duration, idleRatio, firstRatio, lastR
 }
 
 // RecordProposal takes a token. A full block takes none: waiting cannot make it larger.
-func (p *Pacer) RecordProposal(now clock.Instant, isFull bool) {
+func (p *Pacer) RecordProposal(now clock.Instant, payloadBytes int, isFull bool) {
 	p.proposedAt = now
 	if isFull {
 		return
 	}
-	p.nextProposalAt = min(max(p.nextProposalAt, now.Add(-burstBlocks*p.config.BlockInterval)), now).Add(p.computeInterval())
+	chargedBytes := min(max(payloadBytes, tokenPayloadBytes/minTokenDivisor), tokenPayloadBytes)
+	cost := p.computeInterval() * time.Duration(chargedBytes) / tokenPayloadBytes
+	p.nextProposalAt = min(max(p.nextProposalAt, now.Add(-burstBlocks*p.config.BlockInterval)), now).Add(cost)
 }
 
 // RecordCommit measures the overhead of a block, if this replica has proposed it.

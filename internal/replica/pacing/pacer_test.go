@@ -13,7 +13,7 @@ func countBlocks(duration, commitDuration time.Duration, payloadBytes int, isFul
 	p := NewPacer(config)
 	start := clock.Instant(0).Add(time.Hour)
 	for now := start; now.Sub(start) < duration; now = max(now, p.nextProposalAt) {
-		p.RecordProposal(now, isFull)
+		p.RecordProposal(now, payloadBytes, isFull)
 		now = now.Add(commitDuration)
 		p.RecordCommit(now, payloadBytes)
 		blockCount++
@@ -29,9 +29,10 @@ func TestPacing(t *testing.T) {
 		isFull                   bool
 		minCount, maxCount       int
 	}{
-		{"an idle ledger commits a burst at once", 10 * time.Millisecond, time.Millisecond, 100, false, 8, 10},
-		{"sustained load follows BlockInterval", 10 * time.Second, time.Millisecond, 100, false, 200, 210},
-		{"slow small blocks reach MaxBlockInterval", 10 * time.Second, 40 * time.Millisecond, 100, false, 40, 50},
+		{"an idle ledger commits a burst at once", 10 * time.Millisecond, time.Millisecond, tokenPayloadBytes, false, 8, 10},
+		{"sustained load follows BlockInterval", 10 * time.Second, time.Millisecond, tokenPayloadBytes, false, 200, 210},
+		{"blocks of single orders take a fraction of it", 10 * time.Second, time.Millisecond, 100, false, 1600, 1680},
+		{"slow small blocks reach MaxBlockInterval", 10 * time.Second, 40 * time.Millisecond, tokenPayloadBytes, false, 40, 50},
 		{"a slow payload does not stretch the interval", 10 * time.Second, 40 * time.Millisecond, 3 << 20, false, 200, 210},
 		{"full blocks do not wait", time.Second, 10 * time.Millisecond, 100, true, 100, 100},
 	} {
