@@ -36,7 +36,7 @@ func (r *Rules) DropExports(retired label.LedgerID) {
 // HandleReturn makes the order's OUTGOING inputs ACTIVE again. That is deferrable, because the Restores repeat the Return for each issuer.
 func (r *Rules) HandleReturn(returned *block.Message) {
 	switch {
-	case r.findOpenExport(&returned.OrderID, returned.Author) == nil:
+	case r.findReturnedExport(returned) == nil:
 	case !r.IsOverBudget() || returned.Author == r.ID:
 		r.restoreInputs(returned, r.Block.Height)
 	default:
@@ -62,11 +62,20 @@ func (r *Rules) HandleDeferredReturn(key []byte) {
 	r.held.DeleteStatement(orderID, author)
 }
 
-func (r *Rules) restoreInputs(returned *block.Message, receivedHeight uint64) {
+// findReturnedExport returns the open export that returned ends, or nil. As an issuer, this ledger also gets the
+// Returns of the order's other sources. An abbreviated Return could not be relayed to every issuer, so it ends nothing.
+func (r *Rules) findReturnedExport(returned *block.Message) openExportRecord {
 	export := r.findOpenExport(&returned.OrderID, returned.Author)
-	// An abbreviated Return could not be relayed to every issuer, so it ends nothing.
 	isWhole := len(export.getInputs()) == len(returned.States)*openInputSize && returned.Order.IsComplete()
 	if !isWhole || slices.ContainsFunc(returned.States, func(input receipt.State) bool { return input.Controller != r.ID }) {
+		return nil
+	}
+	return export
+}
+
+func (r *Rules) restoreInputs(returned *block.Message, receivedHeight uint64) {
+	export := r.findReturnedExport(returned)
+	if export == nil {
 		return
 	}
 	returned.EnsureDigests()
