@@ -79,7 +79,8 @@ func (r *Rules) HandleRelayedStatement(statement *block.Message) {
 	}
 	statement.EnsureDigests()
 	for sources := range iterateSteps(statement) {
-		if r.selectStep(statement, sources) && r.applyStep(&r.step) {
+		// A step that is parked, but ready, only waits for the budget. It may have been declined.
+		if r.selectStep(statement, sources) && !state.HasKey(r.parkedSteps, new(r.step.makeKey())[:]) && r.applyStep(&r.step) {
 			// This keeps the author's own copy of the step from parking.
 			r.relayedSteps.Put(new(r.step.makeKey())[:], []byte{byte(statement.Author)})
 		}
