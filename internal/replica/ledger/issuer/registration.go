@@ -93,9 +93,6 @@ func (r *Rules) registerOutputs(reserved *reservation, outputs []receipt.State) 
 	}
 	for index := range outputs {
 		r.registerState(&outputs[index])
-		if outputs[index].Version == 0 {
-			r.Output.AddIndexKey(indexkey.ForReceipt(outputs[index].ID))
-		}
 	}
 	reserved.inputs, reserved.isModified = reserved.inputs[:0], true
 	if reserved.destination == r.ID {
