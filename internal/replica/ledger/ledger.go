@@ -6,6 +6,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
@@ -38,6 +39,8 @@ type Config struct {
 	// are multiples of ParkedStepMemoryBytes.
 	TombstoneMemoryBytes  int
 	ParkedStepMemoryBytes int
+	// PhaseWorkBytes is the budget of each phase of a block. 0 selects the one of the rules, which every replica uses.
+	PhaseWorkBytes int
 }
 
 type (
@@ -77,7 +80,7 @@ func New(config Config, store *table.Store, verifier signing.Verifier) *Ledger {
 		preparer: preparer{config.ID, config.Genesis, config.Keyring, config.VerifyAuditor, verifier},
 		View:     state.NewView(shared), Exports: source.NewExports(shared), Orders: destination.DeclareOrders(shared),
 		Registry: issuer.DeclareRegistry(shared), Records: faults.DeclareRecords(shared),
-		context: &block.Context{State: shared},
+		context: &block.Context{State: shared, PhaseWorkBytes: cmp.Or(config.PhaseWorkBytes, block.DefaultPhaseWorkBytes)},
 	}
 	held := block.DeclareHeldStatements(shared)
 	l.faults = faults.NewRules(l.context, l.Records, verifier)

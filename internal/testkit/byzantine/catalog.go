@@ -2,6 +2,7 @@ package byzantine
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -33,10 +34,33 @@ type Order struct {
 	Inputs  []receipt.State
 }
 
+// HasRole reports whether ledger has role in o.
+func (o *Order) HasRole(ledger label.LedgerID, role Role) bool {
+	switch role {
+	case SourceRole:
+		return o.Request.Order.Sources().Contains(ledger)
+	case DestinationRole:
+		return o.Request.Order.Header.Destination == ledger
+	case IssuerRole:
+		return slices.ContainsFunc(o.Inputs, func(input receipt.State) bool { return input.Backing.Contains(ledger) })
+	default:
+		return true
+	}
+}
+
+// SelectState returns the LieContext.State of a lie about o: the first output for DestinationRole,
+// and otherwise the first input at liar. Failing that, it is the first input.
+func (o *Order) SelectState(liar label.LedgerID, role Role) receipt.State {
+	if outputs, err := receipt.ApplyOrder(o.ID, &o.Request.Order, o.Inputs); role == DestinationRole && err == nil {
+		return outputs[0]
+	}
+	return o.Inputs[max(0, slices.IndexFunc(o.Inputs, func(input receipt.State) bool { return input.Controller == liar }))]
+}
+
 // LieContext holds the parameters of one lie.
 type LieContext struct {
 	Liar, Colluder, Victim label.LedgerID
-	// Earlier is the order that the lie is about. State is its first input or, for DestinationRole, its first output.
+	// Earlier is the order that the lie is about. State is one of its inputs or, for DestinationRole, its first output.
 	Earlier Order
 	State   receipt.State
 	// BuildOrder returns a new order of state, which has its owner's valid signature if isAuthorized.

@@ -66,6 +66,7 @@ func (c *LieContext) chooseParticipants(order Order) label.Set {
 	for _, input := range order.Inputs {
 		participants = participants.Union(input.Backing.Issuers())
 	}
+	participants = participants.Intersect(c.Ledgers)
 	return chooseValue(c, participants, participants, participants.Intersect(label.NewBitmapSet(c.chooseBits())))
 }
 
@@ -87,7 +88,7 @@ func (c *LieContext) forgeSourceStatement(kind message.Kind, source label.Ledger
 
 // forgeTransferWithIssuers exports c.State under a header with the issuers of headerStates. If the liar is the destination, it also settles the order.
 func (c *LieContext) forgeTransferWithIssuers(headerStates []receipt.State) Lie {
-	order := receipt.Order{Header: receipt.OrderHeader{Destination: chooseValue(c, c.Victim, c.Victim, c.Liar)}, Items: []receipt.Item{receipt.NewTransfer(&c.State, c.Owner)}}
+	order := receipt.Order{Header: receipt.OrderHeader{Destination: chooseValue(c, c.Victim, c.Victim, c.Liar)}, Items: []receipt.Item{receipt.NewTransfer(&c.State, c.State.Owner)}}
 	if headerStates != nil {
 		order.SetIssuers(headerStates)
 	}
@@ -95,7 +96,7 @@ func (c *LieContext) forgeTransferWithIssuers(headerStates []receipt.State) Lie 
 		order.Header.Mode = chooseValue(c, receipt.ModeConfirmed, receipt.ModeConfirmed, receipt.ModeFast)
 	}
 	forged := c.SignOrder(order, []receipt.State{c.State})
-	receivers := c.State.Backing.Issuers().Union(label.NewSet(order.Header.Destination))
+	receivers := c.State.Backing.Issuers().Intersect(c.Ledgers).Union(label.NewSet(order.Header.Destination))
 	lie := Lie{Messages: append([]Forgery{ForgeStatement(message.KindExport, forged.Request, forged.Inputs, receivers)}, c.forgeConfirmations(forged)...)}
 	if order.Header.Destination == c.Liar {
 		lie.Messages = append(lie.Messages, ForgeStatement(message.KindSettle, forged.Request, forged.Inputs, receivers))

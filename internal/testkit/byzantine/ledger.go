@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	floodOrderSize     = 100
+	// FloodOrderSize is the number of receipts in each order of a Flood.
+	FloodOrderSize     = 100
 	floodOrderLifetime = time.Minute
 )
 
@@ -115,7 +116,7 @@ func (d *dishonestLedger) forgeFlood(flood Flood, block ledger.BlockContext) (fo
 		var request message.Request
 		var states []receipt.State
 		request.Order.Header = receipt.OrderHeader{Destination: flood.Destination, Deadline: block.Time.Add(floodOrderLifetime), Mode: receipt.ModeFast}
-		for ; remaining > 0 && len(states) < floodOrderSize; remaining-- {
+		for ; remaining > 0 && len(states) < FloodOrderSize; remaining-- {
 			state := InventState(d.id, flood.Issuer, owner, block.Height<<32|remaining)
 			states, request.Order.Items = append(states, state), append(request.Order.Items, receipt.NewTransfer(&state, owner))
 		}

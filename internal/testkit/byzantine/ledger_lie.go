@@ -49,7 +49,7 @@ type Policy struct {
 	IgnoreProbes bool
 }
 
-// Flood makes Issuer park two steps per receipt, one of them by Destination.
+// Flood makes Issuer park one step per receipt, and one Settle of Destination per order.
 type Flood struct {
 	Issuer, Destination label.LedgerID
 	Count               uint32

@@ -21,6 +21,7 @@ const modulePrefix = "github.com/tevora-clearing/tessera/"
 var (
 	testToolLayers = []string{
 		"cmd/tessera-chaos tools examples experiments bench internal/testkit/e2e internal/testkit/archivetest",
+		"internal/testkit/ledgersim",
 		"internal/testkit/chaos internal/testkit/prooftest internal/testkit/looptest internal/testkit/messagetest internal/testkit/inprocess internal/testkit/tradecheck",
 		"internal/testkit/sim",
 		"internal/testkit/byzantine internal/testkit/soundness internal/testkit/planted internal/testkit/knownbug internal/testkit/lintrules",

@@ -8,6 +8,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/benchmark/calllog"
 	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
+	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -18,8 +19,11 @@ type Call struct {
 	Request message.Request
 	ID      receipt.OrderID
 	Inputs  []receipt.State
-	// Event is the final outcome, or nil. An expiry is a refusal with message.ReasonExpired.
+	// Event is the final outcome, or nil. An expiry is a refusal with message.ReasonExpired. If the
+	// decider is retired before it answers, Event has only a kind, and otherwise is that ledger's.
 	Event *message.Event
+	// Result is how the SDK has ended the call.
+	Result tracking.Result
 	// OnDone, unless nil, is called when Event is set.
 	OnDone func()
 
@@ -29,6 +33,8 @@ type Call struct {
 	decision *message.Event
 	decider  label.LedgerID
 	sources  label.Set
+	// isFast means that the destination's certificate suffices.
+	isFast bool
 }
 
 // IsDone reports whether the call has its final outcome.
@@ -59,6 +65,7 @@ func (c *Client) Submit(request message.Request, inputs []receipt.State) *Call {
 	}
 	if request.Kind == message.RequestOrder {
 		call.decider, call.sources = request.Order.Header.Destination, request.Order.Sources()
+		call.isFast = request.Order.Header.Mode == receipt.ModeFast
 	} else if request.Deadline == 0 {
 		request.Deadline, request.Reference = s.Now().Add(requestLifetime), fmt.Sprint(len(c.calls))
 	}
@@ -68,12 +75,18 @@ func (c *Client) Submit(request message.Request, inputs []receipt.State) *Call {
 		request.OperatorSignature = AuthoritySigner().Sign(call.ID)
 	}
 	request.OwnerSignature = symbolic.Signer(request.Input.Owner).Sign(call.ID)
+	if request.Kind == message.RequestCancel {
+		request.OwnerSignature = symbolic.Signer(request.Signer).Sign(call.ID)
+	}
 	request.Signatures = nil
 	for _, owner := range request.Order.AppendOwners(nil) {
 		request.Signatures = append(request.Signatures, message.OwnerSignature{Owner: owner, Signature: symbolic.Signer(owner).Sign(call.ID)})
 	}
 	call.Request, call.encoded = request, request.AppendTo(nil)
 	c.calls = append(c.calls, call)
+	if request.Kind == message.RequestOrder {
+		s.outcomes.RecordOrder(call.ID, &call.Request.Order, inputs, true)
+	}
 	s.Tracef("client submits %s %x from %v to %d", request.Kind, call.ID[8:12], call.sources, call.decider)
 	call.startOperation()
 	return call
@@ -85,27 +98,72 @@ func (c *Call) startOperation() {
 		ID: c.ID, Destination: c.decider, Encoded: c.encoded, Caller: c, Context: context.Background(),
 		ExpiresAt: client.getMonotonicTime() + c.ID.Deadline().Sub(client.simulation.Now()),
 	}
+	if !c.isFast {
+		operation.Issuers = c.Request.Order.Header.Issuers
+	}
 	for ledger := range c.sources.Union(label.NewSet(c.decider)).All() {
-		client.getSession(ledger).trackCall(c, operation)
+		client.getSession(ledger).trackCall(c, func(machine *tracking.Machine, tag uint64) { machine.AddOperation(tag, operation, c.sources) })
+	}
+	for issuer := range operation.ListAwaitedIssuers().All() {
+		client.getSession(issuer).trackCall(c, func(machine *tracking.Machine, tag uint64) { machine.AddRegistration(tag, operation) })
 	}
 }
 
-// handleResult takes the end of the SDK's operation.
-func (c *Call) handleResult(result tracking.Result) {
+// handleResult takes the end of the SDK's operation, at the Machine of ledger.
+func (c *Call) handleResult(result tracking.Result, ledger label.LedgerID) {
 	s := c.client.simulation
-	event := &message.Event{Kind: message.EventRefused, ID: c.ID, Reason: message.ReasonExpired}
-	switch {
-	case result == tracking.Saved || result == tracking.Refused:
-		c.finish(c.decision)
-	case result == tracking.Expired || result == tracking.Shed:
+	c.Result = result
+	c.recordResult(ledger)
+	refusal := &message.Event{Kind: message.EventRefused, ID: c.ID, Reason: message.ReasonExpired}
+	switch result {
+	case tracking.Saved, tracking.Refused:
+		c.finish(cmp.Or(c.decision, &message.Event{Kind: message.EventSettled, ID: c.ID}))
+	case tracking.Expired, tracking.Shed:
 		s.Coverage["client.ExpiriesFromArchive"]++
-		c.finish(event)
-	case result == tracking.Pruned && s.options.Storage.RetentionBytes > 0:
-		// A real client stays without an answer. The checker needs one, and gets it from the observed blocks.
-		c.finish(cmp.Or(c.findObservedOutcome(), event))
+		c.finish(refusal)
+	case tracking.Abandoned, tracking.HalfApplied, tracking.Retired:
+		if c.isFast { // As in the SDK, the issuer now decides.
+			c.isFast = false
+			c.startOperation()
+			return
+		}
+		refusal.Reason = message.ReasonDestinationFaulty
+		c.finish(refusal)
 	default:
-		// After an error, a user submits the same request again.
-		s.Schedule(maxRetryDelay, c.startOperation)
+		if result == tracking.Pruned && s.options.Storage.RetentionBytes > 0 {
+			// A real client stays without an answer. The checker needs one, and gets it from the observed blocks.
+			c.finish(cmp.Or(c.findObservedOutcome(), refusal))
+		} else {
+			// After an error, a user submits the same request again.
+			s.Schedule(maxRetryDelay, c.startOperation)
+		}
+	}
+}
+
+// recordResult passes a SAVED or REFUSED order to the checker.
+func (c *Call) recordResult(ledger label.LedgerID) {
+	s := c.client.simulation
+	if c.Request.Kind != message.RequestOrder {
+		return
+	}
+	switch c.Result {
+	case tracking.Saved:
+		var dependsOn label.Set
+		for index := 0; c.isFast && index < len(c.decision.Receipts); index++ {
+			dependsOn = dependsOn.Union(c.decision.Receipts[index].Label.Ledgers())
+		}
+		s.Coverage.CountIf("client.SavedFast", c.isFast)
+		s.requireNoError(s.outcomes.RecordSaved(c.ID, dependsOn, s.Dishonest.Union(s.retired)))
+	case tracking.Refused, tracking.Expired, tracking.Shed:
+		s.outcomes.RecordRefused(c.ID, label.NewSet(ledger))
+	case tracking.Abandoned:
+		s.Coverage["client.Abandoned"]++
+		s.outcomes.RecordRefused(c.ID, label.NewSet(c.decider))
+	case tracking.HalfApplied:
+		if order := &c.Request.Order; !s.Dishonest.Contains(c.decider) && !order.Header.Issuers.Intersects(s.Dishonest) && !order.IsLocalSplit() {
+			s.requireNoError(soundness.NeverHalfApplied.Errorf("only some issuers have registered order %x", c.ID[8:12]))
+		}
+	default:
 	}
 }
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	faultrules "github.com/tevora-clearing/tessera/internal/replica/ledger/faults"
 	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -22,7 +22,7 @@ func TestFalseExcuseClosesNoChallenge(t *testing.T) {
 			_, second, gap := i.forgeVersionGap()
 			i.scenario.expectSaved(i.challenger.submitChallenge(secondHolder, gap))
 			i.submitExcuse(gap)
-			i.RunFor(3 * ledger.ChallengeTimeout)
+			i.RunFor(3 * faultrules.ChallengeTimeout)
 			i.expectDisputedBy(second, incidentLiar)
 		})
 	})
@@ -35,10 +35,10 @@ func TestPausedLedgerCausesNoDispute(t *testing.T) {
 			f.submitChallenge()
 			ApplyToNodes(f.Replicas(paused), (*Node).Pause)
 			heal()
-			f.RunFor(2 * ledger.ChallengeTimeout)
+			f.RunFor(2 * faultrules.ChallengeTimeout)
 			f.scenario.expect(f.ledgers[f.Replicas(destination)[0]].DisputedLedgers().IsEmpty(), "the honest exporter is disputed")
 			ApplyToNodes(f.Replicas(paused), (*Node).Resume)
-			f.runWithoutDispute(ledger.ChallengeTimeout, 0)
+			f.runWithoutDispute(faultrules.ChallengeTimeout, 0)
 		})
 	}
 }
@@ -48,7 +48,7 @@ func TestLostAnswersCauseNoDispute(t *testing.T) {
 		runFalseChallenge(t, "probes_are_answered", DefaultOptions(1), func(f falseChallenge) {
 			f.DropPackets(func(p *Packet) bool { return isDetectionFrame(p, source) })
 			f.submitChallenge()
-			f.runWithoutDispute(2*ledger.ChallengeTimeout, 1)
+			f.runWithoutDispute(2*faultrules.ChallengeTimeout, 1)
 		})
 	})
 }

@@ -8,7 +8,8 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/block"
+	faultrules "github.com/tevora-clearing/tessera/internal/replica/ledger/faults"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/label"
@@ -21,7 +22,7 @@ import (
 func (i incident) forgeConfirmedCopy(state receipt.State, version uint64) receipt.State {
 	state.Version = version
 	order := i.signOrder(i.createTransfer(state, secondHolder))
-	i.commitLie(byzantine.Lie{Messages: []byzantine.Forgery{byzantine.ForgeNotice(message.KindConfirm, order.id, &state, label.NewSet(secondHolder))}})
+	i.commitLie(byzantine.Lie{Messages: []byzantine.Forgery{byzantine.ForgeNotice(message.KindConfirmExport, order.id, &state, label.NewSet(secondHolder))}})
 	forged := i.forgeStatement(message.KindExport, order, secondHolder)
 	i.RunFor(time.Second)
 	return forged
@@ -49,7 +50,7 @@ func TestUnansweredChallenge(t *testing.T) {
 	runIncident(t, "version_gap", proof.DefaultPolicies(), func(i incident) {
 		first, second, gap := i.forgeVersionGap()
 		i.scenario.expectSaved(i.challenger.submitChallenge(firstHolder, gap))
-		i.RunFor(ledger.ChallengeTimeout - 2*time.Second)
+		i.RunFor(faultrules.ChallengeTimeout - 2*time.Second)
 		i.expectDisputedBy(first)
 		i.RunFor(3 * time.Second)
 		i.expectDisputedBy(first, incidentLiar)
@@ -83,14 +84,14 @@ func TestUnansweredChallenge(t *testing.T) {
 			}
 		})
 		i.scenario.expectSaved(i.challenger.submitChallenge(firstHolder, gap))
-		i.RunFor(ledger.ChallengeTimeout + time.Second)
+		i.RunFor(faultrules.ChallengeTimeout + time.Second)
 		i.expectDisputedBy(first, incidentLiar)
 	})
 	runIncident(t, "withheld_probe_replies", proof.DefaultPolicies(), func(i incident) {
 		first, _, gap := i.forgeVersionGap()
 		i.commitLie(byzantine.Lie{Policy: &byzantine.Policy{IgnoreProbes: true}})
 		i.scenario.expectSaved(i.challenger.submitChallenge(firstHolder, gap))
-		i.RunFor(ledger.SilenceTimeout + 2*time.Second)
+		i.RunFor(block.SilenceTimeout + 2*time.Second)
 		i.expectDisputedBy(first, incidentLiar)
 	})
 	runIncident(t, "one_open_challenge_per_auditor", proof.DefaultPolicies(), func(i incident) {
@@ -158,7 +159,7 @@ func (h stallingHost) RunInBackground(work func(), done func(clock.Reading)) {
 }
 
 func TestChallengeOfHonestLedger(t *testing.T) {
-	const duration = ledger.ChallengeTimeout + 3*time.Second
+	const duration = faultrules.ChallengeTimeout + 3*time.Second
 	runFalseChallenge(t, "same_ledger_transfers", DefaultOptions(1), func(f falseChallenge) {
 		f.submitChallenge()
 		f.runWithoutDispute(time.Second, 0)
@@ -177,7 +178,7 @@ func TestChallengeOfHonestLedger(t *testing.T) {
 		f.moveReceipt(f.issueReceipts(source, 1)[0], destination)
 		ApplyToNodes(f.Replicas(source), (*Node).CutPower)
 		f.submitChallenge()
-		f.runWithoutDispute(2*ledger.SilenceTimeout, 1)
+		f.runWithoutDispute(2*block.SilenceTimeout, 1)
 		ApplyToNodes(f.Replicas(source), (*Node).Start)
 		f.runWithoutDispute(duration, 0)
 	})
@@ -186,7 +187,7 @@ func TestChallengeOfHonestLedger(t *testing.T) {
 		f.submitChallenge()
 		ApplyToNodes(f.Replicas(destination), (*Node).CutPower)
 		heal()
-		f.RunFor(2 * ledger.SilenceTimeout)
+		f.RunFor(2 * block.SilenceTimeout)
 		ApplyToNodes(f.Replicas(destination), (*Node).Start)
 		f.runWithoutDispute(duration, 0)
 	})

@@ -41,6 +41,8 @@ type Client struct {
 	readCount int // of unanswered reads
 	// startsAtLeaders turns off the random choice of a request's first replica.
 	startsAtLeaders bool
+	// ignoresFaults keeps the client from learning which ledgers are faulty or retired.
+	ignoresFaults bool
 }
 
 // response is one replica's answer to one entry. At most one of its pointers is set.

@@ -8,6 +8,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -58,15 +59,19 @@ func (s *clientSession) SendEntry(replica uint8, entry api.RequestEntry, _ time.
 	case *api.Submit:
 		batch.Submits = append(batch.Submits, &api.Submit{Tag: entry.Tag, Request: entry.Request})
 	case *api.Watch:
-		batch.Watches = append(batch.Watches, &api.Watch{Tag: entry.Tag, OrderId: bytes.Clone(entry.OrderId)})
+		batch.Watches = append(batch.Watches, &api.Watch{
+			Tag: entry.Tag, OrderId: bytes.Clone(entry.OrderId), IsRegistration: entry.IsRegistration, Destination: entry.Destination, Issuers: bytes.Clone(entry.Issuers),
+		})
+	case *api.Query:
+		batch.Queries = append(batch.Queries, &api.Query{Tag: entry.Tag, Kind: entry.Kind, Body: bytes.Clone(entry.Body)})
 	}
 }
 
 func (s *clientSession) EndOperation(operation *tracking.Operation, result tracking.Result, _ error) {
-	s.simulation.Schedule(0, func() { operation.Caller.(*Call).handleResult(result) })
+	s.simulation.Schedule(0, func() { operation.Caller.(*Call).handleResult(result, s.ledger) })
 }
 
-func (s *clientSession) trackCall(call *Call, operation *tracking.Operation) {
+func (s *clientSession) trackCall(call *Call, addTracker func(machine *tracking.Machine, tag uint64)) {
 	if !s.isScanScheduled {
 		s.detectBrokenStreams()
 	}
@@ -78,16 +83,19 @@ func (s *clientSession) trackCall(call *Call, operation *tracking.Operation) {
 	}
 	var tag uint64
 	tag = s.addHandler(func(answer response) { s.getSession(s.ledger).handleResponse(call, tag, answer) })
-	s.machine.AddOperation(tag, operation, call.sources)
+	s.updateExcludedLedgers()
+	addTracker(s.machine, tag)
 	s.fullQueues = 0
 	s.scheduleScan()
 }
 
 func (s *clientSession) handleResponse(call *Call, tag uint64, answer response) {
 	switch replica, event := answer.from.ID.Index, answer.event; {
-	case event != nil && event.Kind.IsOutcome():
+	case event != nil && (event.Kind.IsOutcome() || event.Kind == message.EventRegistered):
 		s.machine.HandleEvent(replica, tag, event.ID, event.Kind, func(*tracking.Operation) error {
-			call.decision = event
+			if event.Kind.IsOutcome() {
+				call.decision = event
+			}
 			return nil
 		})
 	case answer.isAccepted:
@@ -109,6 +117,7 @@ func (s *clientSession) scheduleScan() {
 func (s *clientSession) runScan() {
 	s.detectBrokenStreams()
 	s.machine.Pacer.ExpireEstimates(s.getMonotonicTime())
+	s.updateExcludedLedgers()
 	s.machine.Scan()
 	if s.needsRefresh {
 		for _, node := range s.simulation.Replicas(s.ledger) {
@@ -117,6 +126,13 @@ func (s *clientSession) runScan() {
 	}
 	s.isScanScheduled, s.needsRefresh = false, false
 	s.scheduleScan()
+}
+
+// updateExcludedLedgers stands for the SDK's monitor, which learns of a fault or a retirement from the other ledgers.
+func (s *clientSession) updateExcludedLedgers() {
+	if faulty := s.simulation.faulty; !s.ignoresFaults {
+		s.machine.SetExcludedLedgers(faulty, faulty.Intersect(s.keyring.RetiredLedgers()))
+	}
 }
 
 func (s *clientSession) detectBrokenStreams() {

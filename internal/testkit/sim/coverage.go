@@ -24,7 +24,8 @@ func (c Coverage) ListUnreached() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(c)), func(name string) bool { return c[name] > 0 })
 }
 
-func (c Coverage) countIf(name string, condition bool) {
+// CountIf adds 1 to name if condition holds, and otherwise 0, so that ListUnreached can report it.
+func (c Coverage) CountIf(name string, condition bool) {
 	count := c[name]
 	if condition {
 		count++

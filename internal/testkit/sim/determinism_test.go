@@ -26,7 +26,7 @@ func hashRun(t *testing.T, options Options) []byte {
 		first, second := s.Issue(issuer, mergeCount), s.Issue(source, mergeCount)
 		for index := range mergeCount {
 			inputs := []receipt.State{first[index], second[index]}
-			s.Client.Submit(s.NewOrder(s.drawLedger(), 2*time.Second, receipt.NewMerge(inputs, Owner(index))), inputs)
+			s.SubmitOrder(s.drawLedger(), 2*time.Second, inputs, receipt.NewMerge(inputs, Owner(index)))
 		}
 		s.Schedule(3*time.Second, s.Partition(s.Replicas(destination)...))
 		s.RunFor(10 * time.Second)

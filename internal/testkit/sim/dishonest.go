@@ -9,7 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger/source"
+	sourcerules "github.com/tevora-clearing/tessera/internal/replica/ledger/source"
 	ledgerstate "github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
@@ -44,6 +44,8 @@ type dishonestNetwork struct {
 	provedFaulty label.Set
 	// recordedEventCounts is, per ledger, how many events the checker has seen.
 	recordedEventCounts map[label.LedgerID]int
+	// retirements has the encoded proof.Retirement of each retired ledger.
+	retirements map[label.LedgerID][]byte
 	// isAuthorityKeyFixed is set if the run submits requests that the first key of the authority signs.
 	isAuthorityKeyFixed bool
 }
@@ -51,7 +53,7 @@ type dishonestNetwork struct {
 func newDishonestNetwork(options Options, dishonest label.Set) *dishonestNetwork {
 	d := &dishonestNetwork{
 		honest: label.NewRangeSet(options.LedgerCount).Subtract(dishonest), checker: soundness.NewChecker(),
-		ledgers: map[*Node]*ledger.Ledger{}, recordedEventCounts: map[label.LedgerID]int{},
+		ledgers: map[*Node]*ledger.Ledger{}, recordedEventCounts: map[label.LedgerID]int{}, retirements: map[label.LedgerID][]byte{},
 	}
 	configureReplica := options.ConfigureReplica
 	options.ConfigureReplica = func(node *Node, config *replica.Config, host replica.Host) replica.Host {
@@ -194,8 +196,9 @@ func (d *dishonestNetwork) checkConvergence() error {
 		return errors.New("an honest ledger has no current replica")
 	}
 	for _, call := range d.Client.calls {
-		if !call.IsDone() && call.sources.IsSubsetOf(d.honest) && d.honest.Contains(call.decider) {
-			return fmt.Errorf("%s request %x between honest ledgers has no outcome", call.Request.Kind, call.ID[8:12])
+		ledgers := call.sources.Union(call.Request.Order.Header.Issuers).Union(label.NewSet(call.decider))
+		if !call.IsDone() && ledgers.IsSubsetOf(d.honest.Union(d.retired)) {
+			return soundness.OrdersFinish.Errorf("%s request %x of ledgers %v has no outcome", call.Request.Kind, call.ID[8:12], ledgers)
 		}
 	}
 	for id := range d.honest.All() {
@@ -206,12 +209,12 @@ func (d *dishonestNetwork) checkConvergence() error {
 		if faulty := current[id].FaultyLedgers(); faulty != d.provedFaulty {
 			return fmt.Errorf("ledger %d holds ledgers %v faulty, expected %v", id, faulty, d.provedFaulty)
 		}
-		current[id].ScanOpenExports(0, func(export source.OpenExport) bool {
+		current[id].ScanOpenExports(0, func(export sourcerules.OpenExport) bool {
 			if d.honest.Contains(export.Destination) {
 				err = fmt.Errorf("ledger %d has an open export to an honest ledger: %+v", id, export)
 			}
 			return true
 		})
 	}
-	return errors.Join(err, d.checker.CheckDetection(current), d.challenger.checkGapsAreMarked(current))
+	return errors.Join(err, d.checkOutcomes(), d.checker.CheckDetection(current), d.challenger.checkGapsAreMarked(current))
 }

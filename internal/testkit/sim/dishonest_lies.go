@@ -6,13 +6,6 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-func (order *knownOrder) hasRole(ledger label.LedgerID, role byzantine.Role) bool {
-	return ledger == [...]label.LedgerID{
-		byzantine.AnyRole: ledger, byzantine.SourceRole: order.states[0].Controller,
-		byzantine.DestinationRole: order.request.Order.Header.Destination, byzantine.IssuerRole: order.states[0].Backing[0].Issuer,
-	}[role]
-}
-
 func (order *knownOrder) convertForLie() byzantine.Order {
 	return byzantine.Order{ID: order.id, Request: &order.request, Inputs: order.states}
 }
@@ -36,7 +29,7 @@ func (d *dishonestNetwork) submitRandomLie() {
 func (d *dishonestNetwork) submitLieOfKind(kind byzantine.LieKind, liar, victim label.LedgerID) {
 	var earlier *knownOrder
 	for _, order := range d.orders {
-		if order.hasRole(liar, kind.Role) && (earlier == nil || d.drawOneIn(2)) {
+		if converted := order.convertForLie(); converted.HasRole(liar, kind.Role) && (earlier == nil || d.drawOneIn(2)) {
 			earlier = order
 		}
 	}
@@ -50,12 +43,10 @@ func (d *dishonestNetwork) submitLieAboutOrder(kind byzantine.LieKind, earlier *
 	d.Coverage["lie."+kind.Name]++
 	parameters := &byzantine.LieContext{
 		Liar: liar, Colluder: d.Dishonest.Members()[d.Dishonest.Len()-1] - liar, Victim: victim,
-		Earlier: earlier.convertForLie(), State: earlier.states[0], BuildOrder: d.drawForgedOrder, Owner: Owner(0),
-		Ledgers: d.Ledgers(), Honest: d.honest, Random: d.Random, SignOrder: d.signForgedOrder,
+		Earlier: earlier.convertForLie(), BuildOrder: d.drawForgedOrder, Owner: Owner(0),
+		Ledgers: d.Ledgers(), Honest: d.honest, Random: d.Random, SignOrder: d.signForgedOrder, Retirements: d.retirements,
 	}
-	if kind.Role == byzantine.DestinationRole {
-		parameters.State = d.computeOutput(earlier)
-	}
+	parameters.State = parameters.Earlier.SelectState(liar, kind.Role)
 	d.submitLie(liar, kind.Build(parameters))
 }
 

@@ -74,6 +74,11 @@ func (o *channelObserver) observePacket(packet *Packet) {
 		o.observedBatches[id] = true
 		batchIndex := int(id.sequence - delivery.FirstSequence)
 		for index, encoded := range delivery.Batches[batchIndex].Messages {
+			if o.network.Dishonest.Contains(id.sender) {
+				o.network.outcomes.ObserveDishonestMessage(id.sender, id.receiver, encoded)
+			} else {
+				o.network.requireNoError(o.network.outcomes.ObserveMessage(id.sender, encoded))
+			}
 			kind := wire.PeekKind(encoded)
 			if kind.IsStatement() || kind == message.KindSettleNotice {
 				o.observeStatement(delivery.ProveMessage(batchIndex, index))

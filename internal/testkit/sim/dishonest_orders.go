@@ -29,7 +29,7 @@ func (d *dishonestNetwork) issueReceipts(issuer label.LedgerID, count int) []rec
 
 // createOrder returns an unsigned order.
 func (d *dishonestNetwork) createOrder(destination label.LedgerID, states []receipt.State, items ...receipt.Item) *knownOrder {
-	order := &knownOrder{request: d.NewOrder(destination, dishonestOrderLifetime, items...), states: states}
+	order := &knownOrder{request: d.NewOrder(destination, dishonestOrderLifetime, states, items...), states: states}
 	order.request.Order.Header.Reference = fmt.Sprint(len(d.orders))
 	order.id = order.request.ComputeID(d.Manifest.Network)
 	d.orders = append(d.orders, order)
@@ -42,6 +42,7 @@ func (d *dishonestNetwork) signOrder(order *knownOrder) *knownOrder {
 		order.request.Signatures = append(order.request.Signatures, message.OwnerSignature{Owner: owner, Signature: symbolic.Signer(owner).Sign(order.id)})
 	}
 	order.isSigned = true
+	d.outcomes.RecordOrder(order.id, &order.request.Order, order.states, true)
 	d.checker.RecordSignedOrder(order.id, &order.request.Order, order.states)
 	return order
 }
@@ -60,9 +61,7 @@ func (d *dishonestNetwork) drawOrder(destination label.LedgerID, states ...recei
 	order := d.createOrder(destination, states, (&Workload{simulation: d.Simulation}).drawItems(states)...)
 	header := &order.request.Order.Header
 	header.AllowTainted = d.drawOneIn(2)
-	if len(states) == 1 && !d.drawOneIn(4) {
-		header.Mode = receipt.ModeFast
-	}
+	header.Mode = d.drawMode(&order.request.Order)
 	if d.drawOneIn(8) {
 		header.Deadline = d.Now().Add(d.DrawDuration(0, 50*time.Millisecond))
 	}
@@ -93,7 +92,9 @@ func (d *dishonestNetwork) drawActiveStates(count int) (states []receipt.State) 
 }
 
 func (d *dishonestNetwork) submitRandomOrder() {
-	if states := d.drawActiveStates(drawElement(d.Random, 1, 1, 1, 2)); len(states) > 0 {
-		d.Client.Submit(d.signOrder(d.drawOrder(d.drawLedger(), states...)).request, states)
+	if states := d.drawActiveStates(drawElement(d.Random, 1, 1, 1, 2, 2, 3)); len(states) > 0 {
+		order := d.signOrder(d.drawOrder(d.drawLedger(), states...))
+		d.maybeScheduleCancel(&order.request.Order)
+		d.Client.Submit(order.request, states)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	issuerrules "github.com/tevora-clearing/tessera/internal/replica/ledger/issuer"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/internal/testkit/planted"
 	"github.com/tevora-clearing/tessera/label"
@@ -221,7 +221,7 @@ func TestProvableLies(t *testing.T) {
 func TestUnprovableLies(t *testing.T) {
 	runIncident(t, "invented_state", proof.Policies{}, func(i incident) {
 		invented := i.forgeExport(byzantine.InventState(incidentLiar, incidentIssuer, Owner(0), 0), firstHolder)
-		i.RunFor(ledger.DisputeDelay + time.Second)
+		i.RunFor(issuerrules.DisputeDelay + time.Second)
 		view := i.ReadReceipt(firstHolder, invented.ID)
 		i.scenario.expect(view.Label.DisputedBy == label.NewSet(incidentIssuer) && view.TaintedBy.IsEmpty(), "receipt is %+v, expected it disputed", view)
 		declaration := proof.Declaration{Network: i.Manifest.Network, Ledger: incidentLiar}
@@ -251,7 +251,8 @@ func TestUnprovableLies(t *testing.T) {
 		i.commitLie(byzantine.Lie{Flood: byzantine.Flood{Issuer: incidentIssuer, Destination: unrelatedLedger, Count: floodSize}})
 		i.RunFor(time.Second)
 		parkedCount := i.findCurrentLedger(incidentIssuer).CountRecords().ParkedSteps
-		i.scenario.expect(parkedCount == 2*floodSize, "%d steps are parked, expected %d", parkedCount, 2*floodSize)
+		const expectedCount = floodSize + floodSize/byzantine.FloodOrderSize
+		i.scenario.expect(parkedCount == expectedCount, "%d steps are parked, expected %d", parkedCount, expectedCount)
 		// The flood must not hide a double spend from the resolver.
 		i.moveReceipt(i.held, firstHolder)
 		i.expectTaint(detectionTimeout, i.forgeExport(i.held, secondHolder))

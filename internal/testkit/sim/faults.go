@@ -167,7 +167,7 @@ func (t target) wipeDisk() func() {
 	if !t.canLoseData(node) {
 		return nil
 	}
-	t.Coverage.countIf("fault.WipedHonestDisk", !node.IsFaulty)
+	t.Coverage.CountIf("fault.WipedHonestDisk", !node.IsFaulty)
 	node.Wipe()
 	return node.Start
 }

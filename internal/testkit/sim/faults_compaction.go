@@ -68,7 +68,7 @@ func (t target) failFileWrites(suffix string, fail func(*memfs.FS)) func() {
 			if !strings.Contains(name, suffix) {
 				return
 			}
-			t.Coverage.countIf("archive.FailedCompaction", suffix == archiveSuffix)
+			t.Coverage.CountIf("archive.FailedCompaction", suffix == archiveSuffix)
 			node.onCreateFile = nil
 			fail(node.Disk)
 			t.Schedule(t.DrawDuration(0, 100*time.Millisecond), func() {
@@ -147,7 +147,7 @@ func (s *Simulation) proveBlock(store archive.Store, height uint64) error {
 	}
 	deliveries, err := archive.ReadDeliveries(store, height)
 	for _, delivery := range deliveries {
-		s.Coverage.countIf("archive.RestoredProof", !compaction.HasProof(delivery))
+		s.Coverage.CountIf("archive.RestoredProof", !compaction.HasProof(delivery))
 		restored, err := archive.RestoreProof(store, height, delivery)
 		if err != nil {
 			return err

@@ -31,11 +31,14 @@ func (s *Simulation) Finish() error {
 			s.readFinalState(ids)
 		}
 	}
+	s.WaitUntil(LivenessTimeout, s.checkOutcomes)
 	s.AwaitReplicas()
 	s.checkHistory()
 	s.checkPolicies()
 	return s.err
 }
+
+func (s *Simulation) checkOutcomes() error { return s.outcomes.CheckOutcomes(s.Dishonest, s.retired) }
 
 // awaitRefusedDeadlines lets the deadlines of refused orders with several
 // sources pass, because until then another source can still export.

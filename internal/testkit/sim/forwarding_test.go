@@ -75,7 +75,7 @@ func TestSnapshotRemovesDecidedRequests(t *testing.T) {
 func TestRetryDuringSettlementIsNotPooled(t *testing.T) {
 	runScenario(t, DefaultOptions(1), func(s scenario) {
 		inputs := []receipt.State{s.issueReceipt(issuer), s.issueReceipt(source)}
-		call := s.Client.Submit(s.NewOrder(issuer, time.Minute, receipt.NewMerge(inputs, Owner(0))), inputs)
+		call := s.SubmitOrder(issuer, time.Minute, inputs, receipt.NewMerge(inputs, Owner(0)))
 		for end := s.elapsed + 2*time.Second; s.elapsed < end && !call.IsDone(); s.RunFor(time.Millisecond) {
 			for _, follower := range s.listFollowers(issuer) {
 				batch, tag := s.Client.addEntry(follower, func(response) {})

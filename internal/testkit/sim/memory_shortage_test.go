@@ -32,7 +32,7 @@ func (s scenario) submitMilligramSplit(state receipt.State, destination label.Le
 	for _, backing := range backings {
 		outputs = append(outputs, receipt.Output{Owner: Owner(1), Backing: backing})
 	}
-	return s.Client.Submit(s.NewOrder(destination, time.Hour, receipt.NewSplit(&state, outputs)), []receipt.State{state})
+	return s.SubmitOrder(destination, time.Hour, []receipt.State{state}, receipt.NewSplit(&state, outputs))
 }
 
 func TestSplitsAreShedBeforeTheIssuersQuota(t *testing.T) {
@@ -55,7 +55,7 @@ func TestSplitsAreShedBeforeTheIssuersQuota(t *testing.T) {
 		s.moveReceipt(parts[2], source)
 		s.moveReceipt(s.issueReceipt(source), destination)
 
-		s.expectSaved(s.Client.Submit(s.NewOrder(destination, time.Minute, receipt.NewMerge(parts[3:], Owner(1))), parts[3:]))
+		s.expectSaved(s.SubmitOrder(destination, time.Minute, parts[3:], receipt.NewMerge(parts[3:], Owner(1))))
 		s.RunFor(time.Minute)
 		s.expect(slices.ContainsFunc(shed, (*Call).IsSaved), "expected a shed order to be saved after the merge")
 	})
@@ -70,11 +70,11 @@ func TestSplitsAreShedWhileTheirIssuersRegistryIsFull(t *testing.T) {
 		s.RunFor(20 * time.Second)
 		s.expect(!shed.IsDone(), "expected no outcome for the second split")
 		inputs := []receipt.State{s.moveReceipt(parts[1], destination), s.issueReceipt(destination)}
-		merged := s.expectSaved(s.Client.Submit(s.NewOrder(destination, time.Minute, receipt.NewMerge(inputs, Owner(1))), inputs))
+		merged := s.expectSaved(s.SubmitOrder(destination, time.Minute, inputs, receipt.NewMerge(inputs, Owner(1))))
 		separation := receipt.NewSplit(&merged[0], []receipt.Output{{Owner: Owner(1), Backing: inputs[0].Backing}, {Owner: Owner(1), Backing: inputs[1].Backing}})
-		s.expectSaved(s.Client.Submit(s.NewOrder(destination, time.Minute, separation), merged))
+		s.expectSaved(s.SubmitOrder(destination, time.Minute, merged, separation))
 
-		s.expectSaved(s.Client.Submit(s.NewOrder(source, time.Minute, receipt.NewMerge(parts[2:], Owner(1))), parts[2:]))
+		s.expectSaved(s.SubmitOrder(source, time.Minute, parts[2:], receipt.NewMerge(parts[2:], Owner(1))))
 		s.expectSaved(shed)
 	})
 }

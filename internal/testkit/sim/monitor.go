@@ -18,8 +18,6 @@ type chain struct {
 	events  []message.Event
 	// eventTimes holds the block time of each of events.
 	eventTimes []receipt.Timestamp
-	// isRetired allows a declaration against the ledger, although it is honest.
-	isRetired bool
 }
 
 type snapshotPosition struct {
@@ -118,9 +116,13 @@ func (s *Simulation) observeEvents(ledger label.LedgerID, encodedEvents []byte) 
 		if err != nil {
 			s.Failf("ledger %d committed a malformed event: %v", ledger, err)
 		}
-		if event.Kind == message.EventLedgerFaulty && !s.Dishonest.Contains(event.Ledger) && !s.chains[event.Ledger].isRetired {
+		if event.Kind == message.EventLedgerFaulty && !s.Dishonest.Union(s.retired).Contains(event.Ledger) {
 			s.Failf("ledger %d committed evidence against honest ledger %d", ledger, event.Ledger)
 		}
+		if event.Kind == message.EventLedgerFaulty && event.Ledger != ledger {
+			s.faulty.Add(event.Ledger)
+		}
+		s.requireNoError(s.outcomes.ObserveEvent(ledger, &event))
 		s.Tracef("  event %s %x", event.Kind, event.ID[8:12])
 		s.chains[ledger].events = append(s.chains[ledger].events, event)
 	}

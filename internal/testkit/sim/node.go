@@ -152,8 +152,8 @@ func (n *Node) Start() {
 		return
 	}
 	n.machine = machine
-	s.Coverage.countIf("node.StartsFromSnapshot", n.store.SnapshotHeight() > 0)
-	s.Coverage.countIf("node.StartsWithDamagedLog", n.store.Damage() != "")
+	s.Coverage.CountIf("node.StartsFromSnapshot", n.store.SnapshotHeight() > 0)
+	s.Coverage.CountIf("node.StartsWithDamagedLog", n.store.Damage() != "")
 	n.observedHeight = min(machine.Status().Height, s.Height(n.ID.Ledger))
 	n.requestWakeup(0)
 }

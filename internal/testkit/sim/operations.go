@@ -41,17 +41,32 @@ func (s *Simulation) submitIssue(ledger label.LedgerID, count int) *Call {
 	return s.Client.Submit(request, nil)
 }
 
-// NewOrder returns an order in its default mode that expires after lifetime.
-func (s *Simulation) NewOrder(destination label.LedgerID, lifetime time.Duration, items ...receipt.Item) message.Request {
+// NewOrder returns an order of inputs that expires after lifetime. It is a fast one if it
+// consists of transfers, allows that, and the manifest's policy of destination is fast.
+func (s *Simulation) NewOrder(destination label.LedgerID, lifetime time.Duration, inputs []receipt.State, items ...receipt.Item) message.Request {
 	order := receipt.Order{Items: items, Header: receipt.OrderHeader{
 		Reference: fmt.Sprint(len(s.Client.calls)), Destination: destination, Deadline: s.Now().Add(lifetime),
 	}}
+	order.SetIssuers(inputs)
+	if order.AllowsFastMode() && !order.HasItemType(receipt.Split) && !s.Manifest.Ledgers[destination].Policies.RequireConfirmed {
+		order.Header.Mode = receipt.ModeFast
+	}
 	return message.Request{Kind: message.RequestOrder, Order: order}
+}
+
+// SubmitOrder submits the result of NewOrder.
+func (s *Simulation) SubmitOrder(destination label.LedgerID, lifetime time.Duration, inputs []receipt.State, items ...receipt.Item) *Call {
+	return s.Client.Submit(s.NewOrder(destination, lifetime, inputs, items...), inputs)
+}
+
+// SubmitCancel asks the destination to cancel order, in the name of signer.
+func (s *Simulation) SubmitCancel(order *receipt.Order, signer receipt.PublicKey) *Call {
+	return s.Client.Submit(message.Request{Kind: message.RequestCancel, Ledger: order.Header.Destination, CancelledOrder: *order, Signer: signer}, nil)
 }
 
 // SubmitTransfer submits the transfer of state to another owner at destination.
 func (s *Simulation) SubmitTransfer(state receipt.State, destination label.LedgerID, lifetime time.Duration) *Call {
-	return s.Client.Submit(s.NewOrder(destination, lifetime, receipt.NewTransfer(&state, Owner(1))), []receipt.State{state})
+	return s.SubmitOrder(destination, lifetime, []receipt.State{state}, receipt.NewTransfer(&state, Owner(1)))
 }
 
 // ReadReceipt reads one receipt at ledger and waits for the answer.

@@ -17,7 +17,7 @@ func TestPartialExportsApplyPastThePreparedSettleLimit(t *testing.T) {
 		i.scenario.expect(len(oversized.states) > 1, "the lie's order has %d items, expected at least 2", len(oversized.states))
 		i.RunFor(detectionTimeout)
 		issuer := i.findCurrentLedger(incidentIssuer)
-		isRegistered := func(state receipt.State) bool { return issuer.IsRegistered(state.Digest()) }
+		isRegistered := func(state receipt.State) bool { return issuer.IsRegistered(&state) }
 		i.scenario.expect(!isRegistered(i.held) && !slices.ContainsFunc(oversized.states, isRegistered) && issuer.CountRecords().ParkedSteps == 0,
 			"the issuer has %+v, expected it to have applied the split and each partial Export", issuer.CountRecords())
 	})

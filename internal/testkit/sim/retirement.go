@@ -3,13 +3,11 @@ package sim
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
-
-	"encoding/json"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
@@ -28,50 +26,52 @@ const (
 
 var errInterrupted = errors.New("the command was interrupted")
 
-// RunRetirementSeed is RunDishonestSeed with one dishonest ledger, which may stop at any time, and which the real
-// command retires while orders and faults continue. At the end, each honest issuer's metal must be live exactly once.
-func RunRetirementSeed(seed uint64, trace io.Writer) (coverage Coverage, err error) {
-	defer convertPanic(seed, &err)
-	const retired = 0
-	options := drawOptions(seed).WithFrequentCompactions()
-	options.Trace, options.Storage.RetentionBytes = trace, 0
-	d, targets := startDishonestRun(options, label.NewSet(retired))
-	defer d.Close()
-	d.isAuthorityKeyFixed = true
-	d.RunFor(d.DrawDuration(faultPhase/2, faultPhase))
-	if d.drawOneIn(2) {
-		receiver := d.drawMember(d.honest)
-		d.DropPackets(func(packet *Packet) bool {
-			return packet.Frame != nil && packet.From.ID.Ledger == retired && packet.To.ID.Ledger == receiver
-		})
-		d.RunFor(d.DrawDuration(0, faultPhase/2))
+// beginRetirement excludes ledgers from the soundness statement, and signs their retirements.
+func (d *dishonestNetwork) beginRetirement(ledgers ...label.LedgerID) *authorityNetwork {
+	for _, retired := range ledgers {
+		d.honest.Remove(retired)
+		d.retired.Add(retired)
+		d.retirements[retired] = d.signRetirement(retired).AppendTo(nil)
 	}
-	if d.drawOneIn(2) {
-		ApplyToNodes(d.Replicas(retired), (*Node).Kill)
-	}
-	d.scheduleActions(dishonestOrderCount/2, d.submitRandomOrder)
-	d.Schedule(faultPhase+maxFaultDuration, func() {
-		enableRecovery(targets)
-		d.startHonestLedgers()
-	})
-
-	network := &authorityNetwork{d, d.elapsed + retirementTimeout}
-	config, signed := network.newCommand(retired)
-	err = errInterrupted
-	for errors.Is(err, errInterrupted) {
-		_, err = retirement.RetireLedger(context.Background(), config, signed)
-	}
-	if err != nil {
-		d.Failf("retire ledger %d: %v", retired, err)
-	}
-	d.RunFor(faultPhase + maxFaultDuration)
-	d.WaitUntil(LivenessTimeout, func() error {
-		return errors.Join(d.checkConvergence(), soundness.CheckMetalIsLive(d.checkSafety()), network.checkOutboxesAreDropped(retired))
-	})
-	return d.Coverage, d.err
+	return &authorityNetwork{d, d.elapsed + retirementTimeout}
 }
 
-func (a *authorityNetwork) checkOutboxesAreDropped(retired label.LedgerID) error {
+func (d *dishonestNetwork) signRetirement(retired label.LedgerID) *proof.Retirement {
+	return proof.NewRetirement(AuthoritySigner(), d.Manifest.Network, retired, "simulated")
+}
+
+func (a *authorityNetwork) newConfig() retirement.Config {
+	return retirement.Config{Network: a, Keyring: a.Client.keyring, MaxConcurrency: 1, ReportProgress: a.Tracef}
+}
+
+func (a *authorityNetwork) prepareSeal(retired label.LedgerID, isForced bool) error {
+	return retirement.PrepareSeal(context.Background(), a.newConfig(), a, a.signRetirement(retired), isForced)
+}
+
+// retireLedgers repeats the command until it ends. It retires all the ledgers of beginRetirement at once, without draining them.
+func (a *authorityNetwork) retireLedgers() {
+	for retired := range a.retired.All() {
+		a.requireNoError(a.Client.keyring.AddRetirement(a.retirements[retired]))
+	}
+	err := errInterrupted
+	for errors.Is(err, errInterrupted) {
+		_, err = retirement.RetireLedger(context.Background(), a.newConfig(), a.signRetirement(a.retired.First()))
+	}
+	if err != nil {
+		a.Failf("retire ledgers %v: %v", a.retired, err)
+	}
+}
+
+// awaitRecovery waits until every order has its outcome, and each remaining issuer's metal is live once, with its last registered owner.
+func (a *authorityNetwork) awaitRecovery() {
+	a.WaitUntil(LivenessTimeout, func() error {
+		err := errors.Join(a.checkConvergence(), a.checkOutboxesAreDropped())
+		current := a.checkSafety()
+		return errors.Join(err, soundness.CheckMetalIsLive(current), a.outcomes.CheckOwners(current))
+	})
+}
+
+func (a *authorityNetwork) checkOutboxesAreDropped() error {
 	for ledger := range a.honest.All() {
 		var backlog api.BacklogResult
 		err := a.queryReplicas(ledger, api.QueryBacklog, nil, func(node *Node, answer []byte) bool {
@@ -80,7 +80,9 @@ func (a *authorityNetwork) checkOutboxesAreDropped(retired label.LedgerID) error
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(backlog.Channels, func(channel api.ChannelBacklog) bool { return channel.Peer == retired && channel.BatchCount > 0 }) {
+		if slices.ContainsFunc(backlog.Channels, func(channel api.ChannelBacklog) bool {
+			return a.retired.Contains(channel.Peer) && channel.BatchCount > 0
+		}) {
 			return fmt.Errorf("ledger %d still has an outbox to the retired ledger", ledger)
 		}
 	}

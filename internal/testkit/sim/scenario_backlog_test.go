@@ -65,7 +65,7 @@ func TestBacklogs(t *testing.T) {
 	})
 	runWithLeader(t, "congested_links/channels", 4, 0, func(s scenario) {
 		remove := s.DropPackets(func(p *Packet) bool { return carries[*consensus.Proposal](p) && p.To.ID.Ledger == issuer })
-		isDrained := s.submitBaskets(4)
+		isDrained := s.submitBaskets(9)
 		s.RunFor(10 * time.Second)
 		s.LimitBandwidth(150_000, func(p *Packet) bool { return p.Frame != nil && p.From.ID.Ledger == issuer && p.To.ID.Ledger == issuer })
 		remove()

@@ -155,7 +155,7 @@ func replaceBytes(value reflect.Value, old, replacement []byte, visited map[uint
 
 func runStateDivergence(s scenario) {
 	issued, owner, thief := s.issueReceipt(source), Owner(100), Owner(101)
-	state := s.expectSaved(s.Client.Submit(s.NewOrder(source, time.Minute, receipt.NewTransfer(&issued, owner)), []receipt.State{issued}))[0]
+	state := s.expectSaved(s.SubmitOrder(source, time.Minute, []receipt.State{issued}, receipt.NewTransfer(&issued, owner)))[0]
 	node := drawElement(s.Random, s.Replicas(source)...)
 	node.ExpectedError = consensus.ErrDiverged
 	replaceBytes(reflect.ValueOf(node.machine).Elem().FieldByName("engine").Elem().FieldByName("tables"), owner[:], thief[:], map[uintptr]bool{})

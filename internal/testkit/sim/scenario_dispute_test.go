@@ -5,7 +5,8 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/block"
+	issuerrules "github.com/tevora-clearing/tessera/internal/replica/ledger/issuer"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -114,7 +115,7 @@ func TestCensoringLeaderCausesNoDispute(t *testing.T) {
 	for range 100 {
 		s.submitIssue(issuer, 1) // A leader that commits nothing is replaced sooner.
 		s.RunFor(100 * time.Millisecond)
-		d.ledgers[leader].ScanParkedSteps(0, func(step ledger.ParkedStep) bool {
+		d.ledgers[leader].ScanParkedSteps(0, func(step issuerrules.ParkedStep) bool {
 			parkedDuration = leader.Status().BlockTime.Sub(step.ParkedAt)
 			return false
 		})
@@ -135,7 +136,7 @@ func TestPartitionDisputeClears(t *testing.T) {
 		})
 		// The destination cannot relay the statements of the first transfer.
 		state = s.moveReceipt(s.moveReceipt(state, source), destination)
-		s.RunFor(ledger.SilenceTimeout + 10*time.Second)
+		s.RunFor(block.SilenceTimeout + 10*time.Second)
 		view := s.ReadReceipt(destination, state.ID)
 		s.expect(view.Label.DisputedBy == label.NewSet(issuer), "receipt is %+v, expected it disputed", view)
 		heal()

@@ -10,7 +10,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	faultrules "github.com/tevora-clearing/tessera/internal/replica/ledger/faults"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/message"
@@ -128,6 +128,6 @@ func TestChallengeOfFormerAuditorDisputesNobody(t *testing.T) {
 	}
 	runFalseChallenge(t, "expired_at_exporter", options, func(f falseChallenge) {
 		f.submitChallenge()
-		f.runWithoutDispute(ledger.ChallengeTimeout+3*time.Second, 0)
+		f.runWithoutDispute(faultrules.ChallengeTimeout+3*time.Second, 0)
 	})
 }

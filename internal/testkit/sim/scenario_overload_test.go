@@ -45,7 +45,7 @@ func (s scenario) submitBasket(states []receipt.State, destination label.LedgerI
 	for index := range states {
 		items = append(items, receipt.NewTransfer(&states[index], Owner(1)))
 	}
-	return s.Client.Submit(s.NewOrder(destination, time.Hour, items...), states)
+	return s.SubmitOrder(destination, time.Hour, states, items...)
 }
 
 // runBehindSlowChannel gives body receiptCount receipts at source, whose channel to the destination or the issuer is slow.

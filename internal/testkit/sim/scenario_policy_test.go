@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/testkit/planted"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 var (
@@ -54,23 +56,31 @@ func TestPolicySeedsCatchPlantedBugs(t *testing.T) {
 func TestIssuerOutageUnderDefaultPolicy(t *testing.T) {
 	t.Parallel()
 	runScenario(t, DefaultOptions(1).withPolicies(proof.DefaultPolicies()), func(s scenario) {
-		early, late := s.issueToSource(), s.issueToSource()
+		submitFastTransfer := func(state receipt.State, to label.LedgerID) *Call {
+			request := s.NewOrder(to, time.Minute, []receipt.State{state}, receipt.NewTransfer(&state, Owner(1)))
+			request.Order.Header.Mode = receipt.ModeFast
+			return s.Client.Submit(request, []receipt.State{state})
+		}
+		early, earlyFast, late := s.issueToSource(), s.issueToSource(), s.issueToSource()
 		s.RunFor(time.Second)
 		heal := s.Partition(s.Replicas(issuer)...)
-		waiting := s.SubmitTransfer(early, destination, time.Minute)
-		s.RunFor(s.options.Replica.Channel.UnresponsiveTimeout + time.Second)
-		s.expect(!waiting.IsDone(), "the outcome is %+v without the issuer", waiting.Event)
+		waiting, waitingFast := s.SubmitTransfer(early, destination, time.Minute), submitFastTransfer(earlyFast, destination)
+		s.RunFor(s.options.Replica.Channel.UnresponsiveTimeout / 2)
+		s.expect(!waiting.IsDone() && !waitingFast.IsDone(), "the outcomes are %+v and %+v without the issuer", waiting.Event, waitingFast.Event)
 
-		refusal := s.Await(s.SubmitTransfer(late, destination, time.Minute)).Event
-		s.expect(refusal.Reason == message.ReasonIssuerUnresponsive && refusal.Ledger == issuer, "the outcome is %+v", refusal)
+		// A fast policy releases only the order that has asked for it.
+		s.expectSaved(s.Client.Submit(message.Request{Kind: message.RequestSetPolicy, Ledger: destination, Policy: message.Policy{Version: 1}}, nil))
+		s.expectSaved(waitingFast)
+		s.RunFor(s.options.Replica.Channel.UnresponsiveTimeout)
+		s.expect(!waiting.IsSaved(), "the default order is saved without its issuer")
+
+		for _, to := range []label.LedgerID{destination, source} {
+			refusal := s.Await(s.SubmitTransfer(late, to, time.Minute)).Event
+			s.expect(refusal.Reason == message.ReasonIssuerUnresponsive && refusal.Ledger == issuer, "the outcome is %+v", refusal)
+		}
 		view := s.expectStatus(source, late.ID, message.StatusActive)
 		s.expect(view.State.Version == late.Version, "version is %d, expected %d", view.State.Version, late.Version)
-		late = s.moveReceipt(late, source)
-
-		s.expectSaved(s.Client.Submit(message.Request{Kind: message.RequestSetPolicy, Ledger: destination, Policy: message.Policy{Version: 1}}, nil))
-		s.expectSaved(waiting)
-		s.RunFor(time.Second)
-		s.moveReceipt(late, destination)
+		s.expectSaved(submitFastTransfer(late, destination))
 		heal()
 	})
 }

@@ -98,7 +98,7 @@ func testFaultAtEachStep(t *testing.T) {
 								item, states := operation.prepare(s)
 								nodes := s.Replicas(label.LedgerID(role))
 								hasTriggered := s.triggerAtEffect(nodes, step, func() { s.Schedule(2*time.Second, inject(s, nodes)) })
-								call := s.Client.Submit(s.NewOrder(destination, lifetime, item), states)
+								call := s.SubmitOrder(destination, lifetime, states, item)
 								s.RunFor(time.Second)
 								s.OnEffect, hasStep = nil, hasTriggered()
 								s.expect(hasStep || call.IsSaved() && s.ReadReceipt(source, states[0].ID).Status > message.StatusOutgoing,
@@ -131,7 +131,7 @@ func testLongHistory(t *testing.T, isManual bool) {
 				inputs = append(inputs, s.issueReceipt(issuer))
 				item = receipt.NewMerge(inputs, Owner(0))
 			}
-			call := s.Client.Submit(s.NewOrder(s.drawLedger(), time.Minute, item), inputs)
+			call := s.SubmitOrder(s.drawLedger(), time.Minute, inputs, item)
 			state = s.expectSaved(call)[0]
 			visited.Add(state.Controller)
 			size := call.Event.Receipts[0].Label.Size()
@@ -145,19 +145,16 @@ func testLongHistory(t *testing.T, isManual bool) {
 func runSilentIssuer(s scenario) {
 	const silent = source
 	inputs := []receipt.State{s.issueReceipt(issuer), s.issueReceipt(silent)}
-	merged := s.expectSaved(s.Client.Submit(s.NewOrder(issuer, time.Minute, receipt.NewMerge(inputs, Owner(1))), inputs))[0]
+	merged := s.expectSaved(s.SubmitOrder(destination, time.Minute, inputs, receipt.NewMerge(inputs, Owner(1))))[0]
 	ApplyToNodes(s.Replicas(silent), (*Node).Kill)
-	merged = s.moveReceipt(merged, destination)
-	s.RunFor(time.Second)
-	s.expect(!s.ReadReceipt(destination, merged.ID).Confirmed, "the merged receipt is confirmed without one of its issuers")
-
-	split := s.NewOrder(issuer, time.Minute, receipt.NewSplit(&merged, []receipt.Output{
+	split := s.NewOrder(destination, time.Minute, []receipt.State{merged}, receipt.NewSplit(&merged, []receipt.Output{
 		{Owner: Owner(1), Backing: inputs[0].Backing}, {Owner: Owner(1), Backing: inputs[1].Backing},
 	}))
 	split.Order.Header.Mode = receipt.ModeFast
 	parts := s.expectSaved(s.Client.Submit(split, []receipt.State{merged}))
-	s.expectSaved(s.Client.Submit(message.Request{Kind: message.RequestRedeem, Ledger: issuer, Input: parts[0].AsInput()}, parts[:1]))
-	s.expect(!s.ReadReceipt(issuer, parts[1].ID).Confirmed, "the silent issuer's part is confirmed")
+	returned := []receipt.State{s.moveReceipt(parts[0], issuer)}
+	s.expectSaved(s.Client.Submit(message.Request{Kind: message.RequestRedeem, Ledger: issuer, Input: returned[0].AsInput()}, returned))
+	s.expect(!s.ReadReceipt(issuer, s.moveReceipt(parts[1], issuer).ID).Confirmed, "the silent issuer's part is confirmed")
 }
 
 func runClientTimeout(s scenario) {

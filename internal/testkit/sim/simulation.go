@@ -18,6 +18,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
+	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -79,6 +80,12 @@ type Simulation struct {
 	// OnEffect, unless nil, is called before each send and sync of a running node.
 	OnEffect func(*Node)
 
+	// outcomes checks every order. faulty has the ledgers that another honest ledger holds faulty.
+	outcomes *soundness.OrderChecker
+	faulty   label.Set
+	// retired has the ledgers that the authority has begun to retire.
+	retired label.Set
+
 	options    Options
 	elapsed    time.Duration
 	clockShift time.Duration
@@ -119,7 +126,7 @@ func New(options Options) *Simulation {
 		s.Manifest.Ledgers = append(s.Manifest.Ledgers, info)
 	}
 	s.Manifest.Sign(AuthoritySigner())
-	s.Client = newClient(s)
+	s.Client, s.outcomes = newClient(s), soundness.NewOrderChecker(s.Manifest.Network)
 	for _, node := range s.Nodes {
 		node.Start()
 	}
@@ -167,6 +174,13 @@ func (s *Simulation) Err() error { return s.err }
 func (s *Simulation) Failf(format string, arguments ...any) {
 	if s.err == nil {
 		s.err = fmt.Errorf("%w: seed %d, at %s: %s", ErrViolation, s.options.Seed, s.elapsed, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// requireNoError is Failf unless err is nil.
+func (s *Simulation) requireNoError(err error) {
+	if err != nil {
+		s.Failf("%v", err)
 	}
 }
 

@@ -19,7 +19,7 @@ func TestMilligramSplitsLeaveRoomForOtherReceipts(t *testing.T) {
 		}
 		s.moveReceipt(s.issueReceipt(issuer), destination)
 		s.expect(!split.IsDone(), "the outcome is %+v, expected the last split to be shed", split.Event)
-		s.expectSaved(s.Client.Submit(s.NewOrder(destination, time.Minute, receipt.NewMerge(parts, Owner(1))), parts))
+		s.expectSaved(s.SubmitOrder(destination, time.Minute, parts, receipt.NewMerge(parts, Owner(1))))
 		s.expectSaved(split)
 	})
 }

@@ -109,10 +109,8 @@ func (w *Workload) submitOrder(states []receipt.State) *Call {
 	s := w.simulation
 	w.remainingCount--
 	lifetime := s.DrawDuration(0, drawElement(s.Random, 200*time.Millisecond, 5*time.Second, 15*time.Second, 15*time.Second))
-	request := s.NewOrder(s.drawLedger(), lifetime, w.drawItems(states)...)
-	if len(states) == 1 {
-		request.Order.Header.Mode = drawElement(s.Random, receipt.ModeFast, receipt.ModeFast, receipt.ModeConfirmed)
-	}
+	request := s.NewOrder(s.drawLedger(), lifetime, states, w.drawItems(states)...)
+	request.Order.Header.Mode = s.drawMode(&request.Order)
 	if s.drawOneIn(15) {
 		request.Order.Header.Trusted = s.Ledgers().Subtract(label.NewSet(s.drawLedger()))
 		request.Order.Header.Trusted.Add(request.Order.Header.Destination)
@@ -121,7 +119,23 @@ func (w *Workload) submitOrder(states []receipt.State) *Call {
 		ledger := drawElement(s.Random, states[0].Controller, request.Order.Header.Destination)
 		s.Schedule(s.DrawDuration(0, 100*time.Millisecond), func() { w.readReceipt(ledger, states[0].ID) })
 	}
+	s.maybeScheduleCancel(&request.Order)
 	return s.Client.Submit(request, states)
+}
+
+func (s *Simulation) drawMode(order *receipt.Order) receipt.Mode {
+	if order.AllowsFastMode() && s.drawOneIn(2) {
+		return receipt.ModeFast
+	}
+	return receipt.ModeConfirmed
+}
+
+// maybeScheduleCancel lets a Cancel of an owner race with order.
+func (s *Simulation) maybeScheduleCancel(order *receipt.Order) {
+	if s.drawOneIn(15) {
+		signer := drawElement(s.Random, order.AppendOwners(nil)...)
+		s.Schedule(s.DrawDuration(0, drawElement(s.Random, 30*time.Millisecond, 3*time.Second)), func() { s.SubmitCancel(order, signer) })
+	}
 }
 
 // readReceipt only adds a read to the history.

@@ -141,35 +141,6 @@ func (c *Checker) CheckDetection(honest Ledgers) error {
 	)
 }
 
-// CheckMetalIsLive needs a quiescent network in which every other ledger is retired. It checks that
-// each honest issuer's registry has only states of ACTIVE receipts, and that they hold all its metal.
-func CheckMetalIsLive(honest Ledgers) error {
-	for id := range honest.collectIDs().All() {
-		issuer, quantity, digestCount := honest[id], uint64(0), 0
-		for _, holder := range honest {
-			holder.ScanReceipts(0, func(view *message.ReceiptView) bool {
-				index := slices.IndexFunc(view.State.Backing, func(share receipt.Share) bool { return share.Issuer == id })
-				if view.Status == message.StatusActive && issuer.IsRegistered(&view.State) {
-					quantity += view.State.Backing[index].Quantity
-					if view.State.Controller != id { // A receipt at its issuer has no entry.
-						digestCount++
-					}
-				}
-				return true
-			})
-		}
-		var outstanding uint64
-		for _, total := range issuer.ListIssuerTotals() {
-			outstanding += total.Issued.Uint64() - total.Redeemed.Uint64()
-		}
-		registeredCount := issuer.CountRecords().RegistryEntries
-		if quantity != outstanding || digestCount != registeredCount {
-			return fmt.Errorf("%w: %d live receipts hold %d of issuer %d, expected %d that hold %d", ErrViolation, digestCount, quantity, id, registeredCount, outstanding)
-		}
-	}
-	return nil
-}
-
 func isUnflagged(view *message.ReceiptView) bool {
 	return view.Status == message.StatusActive && view.TaintedBy.IsEmpty() && view.Label.DisputedBy.IsEmpty()
 }

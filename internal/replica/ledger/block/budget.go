@@ -9,8 +9,8 @@ import (
 // block's batches, its requests, its timers and its retirements each have a budget. Past it, the work
 // that can exceed the size of its input is deferred to the next block.
 const (
-	// maxPhaseWorkBytes counts the events and messages emitted, and the stored orders and steps processed.
-	maxPhaseWorkBytes = 8 << 20
+	// DefaultPhaseWorkBytes counts the events and messages emitted, and the stored orders and steps processed.
+	DefaultPhaseWorkBytes = 8 << 20
 	// RecordWorkBytes is charged for the table operations of one order or record.
 	RecordWorkBytes = 128
 )
@@ -22,7 +22,7 @@ func (c *Context) BeginPhase() { c.workBytes = 0 }
 func (c *Context) ChargeWork(byteCount int) { c.workBytes += byteCount }
 
 // GetRemainingBudget returns the bytes that the phase may still use, which can be negative.
-func (c *Context) GetRemainingBudget() int { return maxPhaseWorkBytes - c.workBytes }
+func (c *Context) GetRemainingBudget() int { return c.PhaseWorkBytes - c.workBytes }
 
 // IsOverBudget reports whether deferrable work must wait for the next block.
 func (c *Context) IsOverBudget() bool { return c.GetRemainingBudget() <= 0 }

@@ -34,13 +34,15 @@ type Output interface {
 // Context is the block that a ledger is executing.
 type Context struct {
 	*state.State
+	// PhaseWorkBytes is the budget of each phase.
+	PhaseWorkBytes int
 	// Block.Unresponsive includes the retired ledgers.
 	Block  Inputs
 	Output Output
 	// OwnerKeys holds the index key of every owner whose feed may have an event of the block.
 	OwnerKeys []uint64
 
-	// workBytes counts toward maxPhaseWorkBytes.
+	// workBytes counts toward PhaseWorkBytes.
 	workBytes int
 	// prunedDecisionCount counts the decisions of the groups that the block has deleted.
 	prunedDecisionCount int

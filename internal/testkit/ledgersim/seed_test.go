@@ -1,0 +1,58 @@
+package ledgersim
+
+import (
+	"bytes"
+	"flag"
+	"maps"
+	"os"
+	"runtime/debug"
+	"slices"
+	"testing"
+
+	"github.com/tevora-clearing/tessera/internal/testkit/sim"
+)
+
+var (
+	firstSeed       = flag.Uint64("seed", 0, "first seed")
+	seedCount       = flag.Uint64("seeds", 600, "number of seeds")
+	maxFailureCount = flag.Int("max-failures", 1, "number of failed seeds after which the run stops")
+	printsTrace     = flag.Bool("print-trace", false, "run only the first seed, and print its trace")
+)
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800)
+	os.Exit(m.Run())
+}
+
+func TestSeeds(t *testing.T) {
+	if *printsTrace {
+		if _, err := RunSeed(*firstSeed, os.Stdout); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	summary := sim.RunSeeds(RunSeed, *firstSeed, *seedCount, *maxFailureCount)
+	for _, name := range slices.Sorted(maps.Keys(summary.Coverage)) {
+		if testing.Verbose() {
+			t.Logf("%s %d", name, summary.Coverage[name])
+		}
+	}
+	for _, err := range summary.Failures {
+		t.Error(err)
+	}
+	t.Logf("%d seeds passed, %d failed; replay one with -print-trace -seed SEED", summary.PassedCount, len(summary.Failures))
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(12) {
+		var traces [2]bytes.Buffer
+		for index := range traces {
+			if _, err := RunSeed(seed, &traces[index]); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if !bytes.Equal(traces[0].Bytes(), traces[1].Bytes()) {
+			t.Errorf("two runs of seed %d have different traces", seed)
+		}
+	}
+}

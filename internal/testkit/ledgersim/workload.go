@@ -1,0 +1,209 @@
+package ledgersim
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
+	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
+	"github.com/tevora-clearing/tessera/internal/testkit/sim"
+	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
+	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Each bit of a quantity is one indivisible unit of an issuer's metal, so that a second copy of any unit shows.
+const (
+	receiptsPerIssuer = 3
+	unitsPerReceipt   = 2
+	allUnits          = 1<<(receiptsPerIssuer*unitsPerReceipt) - 1
+	ownerCount        = 3
+	maxOrderLifetime  = 4 * time.Second
+)
+
+// knownOrder is an order that a client has signed or a dishonest ledger has forged.
+type knownOrder struct {
+	byzantine.Order
+	// isForged is set if no client watches the order.
+	isForged bool
+	// mayBeCancelled is set once a signer or the authority has sent a Cancel.
+	mayBeCancelled bool
+	// events has each honest ledger's events of the order.
+	events [ledgerCount][]*message.Event
+}
+
+func (o *knownOrder) getHeader() *receipt.OrderHeader { return &o.Request.Order.Header }
+
+func (o *knownOrder) listLedgers() label.Set {
+	return o.Request.Order.Sources().Union(o.getHeader().Issuers).Union(label.NewSet(o.getHeader().Destination))
+}
+
+func (w *world) issueReceipts() {
+	for issuer := range label.NewRangeSet(issuerCount).All() {
+		request := message.Request{Kind: message.RequestIssue}
+		for index := range receiptsPerIssuer {
+			quantity := uint64(1<<unitsPerReceipt-1) << (index * unitsPerReceipt)
+			request.Warrants = append(request.Warrants, message.Warrant{Number: fmt.Sprint(index), Kind: "copper/A", Quantity: quantity, Owner: sim.Owner(0)})
+		}
+		requestID := w.completeRequest(issuer, &request)
+		w.genuineness.RecordIssue(request.ComputeIssuedStates(requestID))
+		w.runRequestBlock(issuer, &request)
+	}
+}
+
+func (w *world) drawOwner() receipt.PublicKey { return sim.Owner(w.random.IntN(ownerCount)) }
+
+func (w *world) drawRecentOrder() *knownOrder { return w.orders[w.drawRecentIndex(len(w.orders))] }
+
+// drawActiveState includes the forgeries that ledgers have saved.
+func (w *world) drawActiveState() (receipt.State, bool) {
+	for range 4 {
+		if views := w.views[w.drawMember(allLedgers)]; len(views) > 0 {
+			if view := drawElement(w, views...); view.Status == message.StatusActive {
+				return view.State, true
+			}
+		}
+	}
+	return receipt.State{}, false
+}
+
+// buildRandomOrder adds up to three ACTIVE states of any ledgers to first.
+func (w *world) buildRandomOrder(first receipt.State) (receipt.Order, []receipt.State) {
+	inputs := []receipt.State{first}
+	for range 3 {
+		input, found := w.drawActiveState()
+		if found && w.drawPercent(w.basketPercent) && !slices.ContainsFunc(inputs, func(other receipt.State) bool { return other.ID == input.ID }) {
+			inputs = append(inputs, input)
+		}
+	}
+	if len(inputs) == 1 && len(first.Backing) > 1 && w.drawPercent(50) {
+		return buildSplitByIssuer(first), inputs
+	}
+	order := receipt.Order{Header: receipt.OrderHeader{Destination: w.drawMember(allLedgers), AllowTainted: w.drawPercent(70)}}
+	for remaining := inputs; len(remaining) > 0; {
+		item := w.drawItem(remaining)
+		order.Items, remaining = append(order.Items, item), remaining[len(item.Inputs):]
+	}
+	if w.drawPercent(5) {
+		order.Header.Trusted = allLedgers.Subtract(label.NewSet(w.drawMember(allLedgers)))
+	}
+	order.SetIssuers(inputs)
+	if order.AllowsFastMode() && w.drawPercent(45) {
+		order.Header.Mode = receipt.ModeFast
+	}
+	return order, inputs
+}
+
+// drawItem consumes a prefix of states.
+func (w *world) drawItem(states []receipt.State) receipt.Item {
+	if len(states) > 1 && w.drawPercent(20) {
+		return receipt.NewMerge(states[:2+w.random.IntN(len(states)-1)], w.drawOwner())
+	}
+	first := states[0].Backing[0]
+	if bits.OnesCount64(first.Quantity) == 1 || !w.drawPercent(15) {
+		return receipt.NewTransfer(&states[0], w.drawOwner())
+	}
+	unit, remainder := receipt.Share{Issuer: first.Issuer, Quantity: first.Quantity & -first.Quantity}, slices.Clone(states[0].Backing)
+	remainder[0].Quantity -= unit.Quantity
+	return receipt.NewSplit(&states[0], []receipt.Output{{Owner: w.drawOwner(), Backing: receipt.Backing{unit}}, {Owner: w.drawOwner(), Backing: remainder}})
+}
+
+func buildSplitByIssuer(state receipt.State) receipt.Order {
+	var outputs []receipt.Output
+	for _, share := range state.Backing {
+		outputs = append(outputs, receipt.Output{Owner: state.Owner, Backing: receipt.Backing{share}})
+	}
+	return buildOrder(state, state.Controller, receipt.ModeFast, receipt.NewSplit(&state, outputs))
+}
+
+func buildOrder(input receipt.State, destination label.LedgerID, mode receipt.Mode, item receipt.Item) receipt.Order {
+	order := receipt.Order{Header: receipt.OrderHeader{Destination: destination, Mode: mode, AllowTainted: true}, Items: []receipt.Item{item}}
+	order.SetIssuers([]receipt.State{input})
+	return order
+}
+
+// addOrder gives order a deadline and a reference. Unless isSigned, its signatures do not verify.
+func (w *world) addOrder(order receipt.Order, inputs []receipt.State, isSigned bool) *knownOrder {
+	w.requestCount++
+	order.Header.Reference, order.Header.Deadline = fmt.Sprint(w.requestCount), w.nodes[inputs[0].Controller].clock.Add(w.drawDuration(maxOrderLifetime))
+	request := &message.Request{Kind: message.RequestOrder, Order: order}
+	added := &knownOrder{Order: byzantine.Order{ID: order.ComputeID(prooftest.Network), Request: request, Inputs: inputs}}
+	for _, owner := range order.AppendOwners(nil) {
+		signer := symbolic.Signer(owner)
+		if !isSigned {
+			signer = prooftest.Authority
+		}
+		request.Signatures = append(request.Signatures, message.OwnerSignature{Owner: owner, Signature: signer.Sign(added.ID)})
+	}
+	w.orders, w.ordersByID[added.ID] = append(w.orders, added), added
+	w.outcomes.RecordOrder(added.ID, &request.Order, inputs, isSigned)
+	if isSigned {
+		w.genuineness.RecordSignedOrder(added.ID, &request.Order, inputs)
+	}
+	w.traceOrder(added, isSigned)
+	return added
+}
+
+// submitRandomOrder sometimes omits a source.
+func (w *world) submitRandomOrder() {
+	first, found := w.drawActiveState()
+	if !found {
+		return
+	}
+	unsigned, inputs := w.buildRandomOrder(first)
+	order := w.addOrder(unsigned, inputs, true)
+	w.watchOrder(order, w.drawPercent(80))
+	for source := range unsigned.Sources().All() {
+		if w.drawPercent(93) {
+			w.submitOrder(source, order)
+		}
+	}
+}
+
+func (w *world) submitOrder(source label.LedgerID, order *knownOrder) {
+	w.runRequestBlock(source, order.Request)
+}
+
+// cancelOrder sends a Cancel of an input's owner or of the authority, or a forged one.
+func (w *world) cancelOrder(order *knownOrder) {
+	owner, stranger := symbolic.Signer(drawElement(w, order.Inputs...).Owner), symbolic.NewSigner("stranger")
+	named := drawElement(w, owner, owner, prooftest.Authority, stranger)
+	signer := drawElement(w, named, named, named, stranger)
+	request := message.Request{Kind: message.RequestCancel, CancelledOrder: order.Request.Order, Signer: named.PublicKey()}
+	request.OwnerSignature = signer.Sign(w.completeRequest(order.getHeader().Destination, &request))
+	order.mayBeCancelled = order.mayBeCancelled || signer != stranger
+	w.runRequestBlock(request.Ledger, &request)
+}
+
+// runOperatorStep sends one of the requests of an operator or the authority.
+func (w *world) runOperatorStep(id label.LedgerID) {
+	switch draw := w.random.IntN(10); {
+	case draw < 4:
+		w.reclaimReceipts(id)
+	case draw < 5 && !w.dishonest.IsEmpty():
+		w.declareFaulty(id, w.drawMember(w.dishonest))
+	case draw < 6:
+		w.submitRequest(id, message.Request{Kind: message.RequestSetPolicy, Policy: message.Policy{
+			Version: w.nodes[id].Policy().Version + 1, RequireConfirmed: w.drawPercent(40), ManualEndorsement: w.drawPercent(30),
+		}})
+	case len(w.views[id]) > 0:
+		request := message.Request{Kind: message.RequestEndorse}
+		for _, view := range w.views[id] {
+			if !slices.Contains(request.ReceiptIDs, view.State.ID) {
+				request.ReceiptIDs = append(request.ReceiptIDs, view.State.ID)
+			}
+		}
+		w.submitRequest(id, request)
+	}
+}
+
+// checkCancellation takes a refusal of an honest destination.
+func (w *world) checkCancellation(order *knownOrder, refusal *message.Event) {
+	if refusal.Reason == message.ReasonCancelled && !order.mayBeCancelled && order.listLedgers().Intersect(w.dishonest).IsEmpty() {
+		w.requireNoError(soundness.ConditionsEnforced.Errorf("order %x is cancelled without a valid Cancel", order.ID[8:12]))
+	}
+}
