@@ -37,6 +37,16 @@ func (p *PartialOrder) ItemIndex(includedIndex int) int {
 	return p.Indexes[includedIndex]
 }
 
+// ListNewIDs returns the IDs that an included merge or split creates if p settles. A transfer creates none.
+func (p *PartialOrder) ListNewIDs(orderID OrderID, includedIndex int) (ids []ID) {
+	if item := &p.Items[includedIndex]; item.Type != Transfer {
+		for index := range item.OutputCount() {
+			ids = append(ids, DeriveID(orderID, Position{Item: p.ItemIndex(includedIndex), Index: index}))
+		}
+	}
+	return ids
+}
+
 // Inputs iterates over the included inputs, with their positions in the complete order.
 func (p *PartialOrder) Inputs(yield func(Position, *Input) bool) {
 	for position, input := range p.Order.Inputs {

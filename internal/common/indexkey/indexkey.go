@@ -88,6 +88,14 @@ func AppendStatementKeys(keys []uint64, statement *transition.Statement) []uint6
 	for index := range statement.States {
 		keys = append(keys, ForReceipt(statement.States[index].ID))
 	}
+	if order := &statement.Order; statement.Kind == message.KindExport && order.Header.NamesIssuers() {
+		// An issuer's only record of a merge or split can be its Export, since a SettleNotice names no receipt.
+		for index := range order.Items {
+			for _, id := range order.ListNewIDs(statement.OrderID, index) {
+				keys = append(keys, ForReceipt(id))
+			}
+		}
+	}
 	if statement.Kind != message.KindSettle {
 		return keys
 	}

@@ -45,34 +45,53 @@ func searchRetiredSteps(store archive.Store, network receipt.NetworkID, paramete
 			return nil, err
 		}
 		for _, step := range listRetiredSteps(network, parameters.Retired, archive.IterateMessages(deliveries, payload.Requests)) {
-			if len(steps) < maxStepCount && slices.ContainsFunc(slices.Concat(step.Inputs, step.Outputs), func(id receipt.ID) bool { return isSelected[id] }) {
-				steps = append(steps, step)
+			if len(steps) == maxStepCount || !slices.ContainsFunc(slices.Concat(step.Inputs, step.Outputs), func(id receipt.ID) bool { return isSelected[id] }) ||
+				slices.ContainsFunc(steps, func(listed api.RetiredStep) bool { return listed.Outputs[0] == step.Outputs[0] }) {
+				continue
+			}
+			if !step.isSettled {
+				registration, err := archive.SearchRegistration(store, step.orderID)
+				if err != nil {
+					return nil, err
+				}
+				step.isSettled = registration.Events != nil && registration.Events.Certified.Header.Height <= parameters.Height
+			}
+			if step.isSettled {
+				steps = append(steps, step.RetiredStep)
 			}
 		}
 	}
 	return steps, nil
 }
 
-// listRetiredSteps returns the valid merges and splits that the messages of retired settle.
-func listRetiredSteps(network receipt.NetworkID, retired label.Set, messages iter.Seq2[label.LedgerID, []byte]) (steps []api.RetiredStep) {
+// reportedStep is a merge or split in a Settle or, unless isSettled, in an Export.
+type reportedStep struct {
+	api.RetiredStep
+	orderID   receipt.OrderID
+	isSettled bool
+}
+
+// listRetiredSteps returns the valid merges and splits of the orders to retired that messages export or settle.
+func listRetiredSteps(network receipt.NetworkID, retired label.Set, messages iter.Seq2[label.LedgerID, []byte]) (steps []reportedStep) {
 	var statement transition.Statement
 	for author, encoded := range messages {
-		if !retired.Contains(author) || wire.PeekKind(encoded) != message.KindSettle || statement.Parse(network, author, encoded) != nil {
+		kind := wire.PeekKind(encoded)
+		if kind != message.KindSettle && kind != message.KindExport || statement.Parse(network, author, encoded) != nil {
 			continue
 		}
-		for _, step := range statement.Steps {
-			if step.Err == nil && step.Item.Type != receipt.Transfer {
-				steps = append(steps, api.RetiredStep{Ledger: author, Type: step.Item.Type.String(), Inputs: listIDs(step.States), Outputs: listIDs(step.Outputs)})
+		order := &statement.Order
+		for index := range order.Items {
+			item := &order.Items[index]
+			isInvalid := func(step transition.Step) bool { return step.Err != nil && step.Item == item }
+			if item.Type == receipt.Transfer || !retired.Contains(order.Header.Destination) || slices.ContainsFunc(statement.Steps, isInvalid) {
+				continue
 			}
+			step := api.RetiredStep{Ledger: order.Header.Destination, Type: item.Type.String(), Outputs: order.ListNewIDs(statement.OrderID, index)}
+			for _, input := range item.Inputs {
+				step.Inputs = append(step.Inputs, input.ID)
+			}
+			steps = append(steps, reportedStep{step, statement.OrderID, kind == message.KindSettle})
 		}
 	}
 	return steps
-}
-
-func listIDs(states []receipt.State) []receipt.ID {
-	ids := make([]receipt.ID, len(states))
-	for index := range states {
-		ids[index] = states[index].ID
-	}
-	return ids
 }

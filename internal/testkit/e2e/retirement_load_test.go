@@ -15,6 +15,8 @@ import (
 func TestRetirementUnderLoadNeedsNoArchiveAndNoProof(t *testing.T) {
 	t.Parallel()
 	const destroyed, tradeRate, tradeCount, linkDelay = 3, 100, 3000, time.Second
+	// An order whose only source is destroyed has no outcome before its deadline.
+	const lifetime = 15 * time.Second
 	authority := newProfile(t)
 	options := devnet.Options{LedgerCount: destroyed + 1, Policies: proof.DefaultPolicies(), RetentionSize: 1 << 20}
 	cluster, err := chaos.StartCluster(t.Context(), authority.directory, options)
@@ -23,7 +25,7 @@ func TestRetirementUnderLoadNeedsNoArchiveAndNoProof(t *testing.T) {
 	operator := authority.newOwner()
 	trades, err := tradecheck.PrepareTrades(newContext(t), operator.getDriver(), destroyed, tradeCount, 1)
 	requireNoError(t, err)
-	submission := trades.StartTrades(t.Context(), tradeRate, waitTimeout)
+	submission := trades.StartTrades(t.Context(), tradeRate, lifetime)
 	time.Sleep(2 * time.Second)
 	requireNoError(t, submission.Finish(waitTimeout))
 	operator.pruneArchives(label.NewRangeSet(destroyed))
@@ -33,7 +35,7 @@ func TestRetirementUnderLoadNeedsNoArchiveAndNoProof(t *testing.T) {
 	delay.Delay.Duration = linkDelay
 	_, err = cluster.InjectFault(t.Context(), delay)
 	requireNoError(t, err)
-	submission = trades.StartTrades(t.Context(), tradeRate, waitTimeout)
+	submission = trades.StartTrades(t.Context(), tradeRate, lifetime)
 	time.Sleep(6 * linkDelay)
 	_, err = cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Kill, Target: delay.Target})
 	requireNoError(t, err)

@@ -189,7 +189,9 @@ func (p *retirementParties) retireForkingLedger(t *testing.T) {
 	mergedID := holder.requireSaved(merge).Receipts[0].State.ID.String()
 	spent := holder.transferReceipt(holder.issueReceipt(0), forkingLedger).State
 	p.sellToBuyer(t, spent, 1)
-	forged := holder.signTransfer(spent, fastLedger)
+	forged, err := holder.sdk.BuildTransfer([]receipt.State{spent}, fastLedger, spent.Owner, client.Options{Lifetime: waitTimeout, Fast: true})
+	requireNoError(t, err)
+	forged.Sign(holder.signer)
 	lie := byzantine.Fork.Build(&byzantine.LieContext{
 		Liar: forkingLedger, Victim: fastLedger, State: spent,
 		BuildOrder: func(label.LedgerID, receipt.State, bool) byzantine.Order {
