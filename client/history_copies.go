@@ -51,7 +51,11 @@ func listEventSegments(events []Event, retired label.Set) (eventSegments []map[r
 			versions = append(versions, listing.HeldVersion{ReceiptVersion: version, Controller: event.Ledger})
 		}
 		for viewIndex := range event.Details.Receipts {
-			versions = append(versions, listing.HeldVersion{ReceiptVersion: listing.GetVersion(&event.Details.Receipts[viewIndex]), Controller: event.Ledger})
+			view, controller := &event.Details.Receipts[viewIndex], event.Ledger
+			if event.Details.Kind == message.EventStranded {
+				controller = view.State.Controller
+			}
+			versions = append(versions, listing.HeldVersion{ReceiptVersion: listing.GetVersion(view), Controller: controller})
 		}
 		for _, held := range versions {
 			if isSpentTwice[held] && event.Details.Kind == message.EventSettled && slices.Contains(consumed, held) {
@@ -66,7 +70,7 @@ func listEventSegments(events []Event, retired label.Set) (eventSegments []map[r
 			segments[held.ID], segment.maxVersion = segment, max(segment.maxVersion, held.Version)
 			segment.isExported = event.Details.Kind == message.EventExported || segment.isExported && !isConsuming
 			// A retired ledger may have exported that version twice, whereas each issuer reclaims its share of one copy.
-			if !retired.Contains(held.Controller) || event.Details.Kind == message.EventReclaimed {
+			if !retired.Contains(held.Controller) || event.Details.Kind == message.EventStranded || event.Details.Kind == message.EventReclaimed {
 				known[held] = segment
 			}
 		}

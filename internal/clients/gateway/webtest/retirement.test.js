@@ -38,6 +38,8 @@ test("a stranded receipt's page leads to its replacement", async () => {
   await tab.waitForText("stranded at a retired ledger");
   await tab.getSection("Successors, as created").locator(`a[href$="${replacementId}"]`).click();
   await tab.waitForText("ACTIVE");
+  await tab.getSection("History").locator("tr", { hasText: "reclaimed" }).locator(`a[href*="${id}"]`).click();
+  await tab.waitForText("stranded at a retired ledger");
   await tab.openPage(`receipt/${exported.id}`);
   await tab.waitForText("The events at retired ledgers are missing: Chicago");
   await tab.getSection("History").locator("table", { hasText: "Reported step" }).locator(`a[href$="${issued.id}"]`).waitFor();
@@ -48,6 +50,10 @@ test("a stranded receipt's page leads to its replacement", async () => {
   const shares = await tab.getSection("After the retirement").innerText();
   assert.match(shares, /9 t\s+Replaced.*Chicago.*30 t\s+Not replaced: its issuer is retired/s);
   assert.doesNotMatch(await tab.readText(), /Its metal is in its successors/);
+  await tab.getSection("After the retirement").locator("a").click();
+  await tab.waitForText("ACTIVE");
+  await tab.getSection("History").locator("tr", { hasText: "reclaimed" }).locator(`a[href*="${merged.id}"]`).click();
+  await tab.waitForText("Not replaced: its issuer is retired");
   await tab.openPage("holdings/alice");
   await tab.waitForText("Retired: Chicago");
   await tab.waitForText("Metal that a retired ledger issued is not replaced");
