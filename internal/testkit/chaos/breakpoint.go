@@ -34,15 +34,19 @@ const (
 	phaseDelivered phase = "delivered"
 )
 
-// blockSelector identifies the first block in which a ledger acts on an order in
-// one way. The zero value selects the block that has the client's request.
+// blockSelector identifies the first block in which a ledger acts on an order in one way: by its output
+// if one is set, and otherwise by its input. The input is also what phaseReceived holds back.
 type blockSelector struct {
-	// Message selects the block by which SenderCount ledgers' messages of this kind have been applied.
-	Message     message.Kind `json:"message,omitempty"`
-	SenderCount int          `json:"sender_count,omitempty"`
-	// IsDecision selects the block that settles or refuses the order.
-	IsDecision bool `json:"decision,omitempty"`
+	// The input is a Request for the order, or the messages of one kind from SenderCount ledgers.
+	Request     message.RequestKind `json:"request,omitempty"`
+	Message     message.Kind        `json:"message,omitempty"`
+	SenderCount int                 `json:"sender_count,omitempty"`
+	// The output is an event or a message about the order.
+	Event       message.EventKind `json:"event,omitempty"`
+	SentMessage message.Kind      `json:"sent_message,omitempty"`
 }
+
+func (s blockSelector) hasInput() bool { return s.Request != 0 || s.Message != 0 }
 
 // breakpoint holds one block of one ledger in a phase until it is removed.
 type breakpoint struct {

@@ -17,7 +17,11 @@ import (
 
 // newTrackedReplica returns a production replica whose inputs, outputs, executions and log pass through slot.
 func newTrackedReplica(slot *trackerSlot, config replica.Config, host replica.Host, store replica.Store, now clock.Reading) (server.Machine, error) {
-	config.NewExecutor = func(executor *ledger.Ledger, _ *table.Store) execution.Executor {
+	newExecutor := config.NewExecutor // A dishonest ledger has one.
+	config.NewExecutor = func(executor *ledger.Ledger, tables *table.Store) execution.Executor {
+		if newExecutor != nil {
+			return trackedExecutor{newExecutor(executor, tables), slot}
+		}
 		return trackedExecutor{executor, slot}
 	}
 	machine, err := replica.New(config, trackedHost{host, slot}, trackedStore{store, slot}, now)
@@ -95,9 +99,9 @@ func (e trackedExecutor) ExecuteBlock(block ledger.BlockContext, requests []ledg
 // trackedOutput collects the effects of one block on the breakpoint's order.
 type trackedOutput struct {
 	ledger.Output
-	slot        *trackerSlot
-	receivers   label.Set
-	hasDecision bool
+	slot              *trackerSlot
+	receivers         label.Set
+	hasSelectedOutput bool
 }
 
 func (o *trackedOutput) SendMessage(to label.LedgerID, encoded []byte, urgent bool) {
@@ -105,6 +109,7 @@ func (o *trackedOutput) SendMessage(to label.LedgerID, encoded []byte, urgent bo
 	o.slot.updateTracker(func(t *blockTracker) {
 		if t.isAboutOrder(t.ownLedger, encoded) {
 			o.receivers.Add(to)
+			o.hasSelectedOutput = o.hasSelectedOutput || wire.PeekKind(encoded) == t.Block.SentMessage
 		}
 	})
 }
@@ -112,7 +117,7 @@ func (o *trackedOutput) SendMessage(to label.LedgerID, encoded []byte, urgent bo
 func (o *trackedOutput) EmitEvent(encoded []byte) {
 	o.Output.EmitEvent(encoded)
 	o.slot.updateTracker(func(t *blockTracker) {
-		kind, id, _ := wire.PeekOutcome(encoded)
-		o.hasDecision = o.hasDecision || (id == t.OrderID && (kind == message.EventSettled || kind == message.EventRefused))
+		event, err := message.ParseEvent(encoded)
+		o.hasSelectedOutput = o.hasSelectedOutput || (err == nil && event.Kind == t.Block.Event && event.ID == t.OrderID)
 	})
 }

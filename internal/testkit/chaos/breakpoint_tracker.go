@@ -43,14 +43,23 @@ func (t *blockTracker) isAboutOrder(author label.LedgerID, encoded []byte) bool 
 	return err == nil && statement.OrderID == t.OrderID
 }
 
-// shortForms maps a kind to the one that replaces it between ledgers that know each other's rules.
-var shortForms = map[message.Kind]message.Kind{message.KindConfirm: message.KindConfirmExport, message.KindSettle: message.KindSettleNotice}
-
+// hasSelectedMessage also selects a Settle in its short form.
 func (t *blockTracker) hasSelectedMessage(author label.LedgerID, messages [][]byte) bool {
 	return slices.ContainsFunc(messages, func(encoded []byte) bool {
 		kind := wire.PeekKind(encoded)
-		return (kind == t.Block.Message || kind == shortForms[t.Block.Message]) && t.isAboutOrder(author, encoded)
+		return (kind == t.Block.Message || (kind == message.KindSettleNotice && t.Block.Message == message.KindSettle)) && t.isAboutOrder(author, encoded)
 	})
+}
+
+func (t *blockTracker) isSelectedRequest(encoded []byte) bool {
+	request, err := message.ParseRequest(encoded)
+	switch {
+	case err != nil || request.Kind != t.Block.Request:
+		return false
+	case request.Kind == message.RequestCancel:
+		return request.CancelledOrder.ComputeID(t.network) == t.OrderID
+	}
+	return request.ComputeID(t.network) == t.OrderID
 }
 
 // recordExecution may be called again for a height, if a view change replaces its block.
@@ -66,12 +75,12 @@ func (t *blockTracker) recordExecution(height uint64, requests []ledger.Prepared
 	}
 	var isSelected bool
 	switch {
-	case t.Block.IsDecision:
-		isSelected = output.hasDecision
+	case t.Block.Event != 0 || t.Block.SentMessage != 0:
+		isSelected = output.hasSelectedOutput
 	case t.Block.Message != 0:
 		isSelected = t.executedSenders.Len() >= t.Block.SenderCount
 	default:
-		isSelected = slices.ContainsFunc(requests, func(request ledger.PreparedRequest) bool { return request.ID == t.OrderID })
+		isSelected = slices.ContainsFunc(requests, func(request ledger.PreparedRequest) bool { return t.isSelectedRequest(request.Encoded) })
 	}
 	t.observed.Height, t.observed.Receivers = 0, (label.Set{})
 	if isSelected {
@@ -94,10 +103,7 @@ func (t *blockTracker) recordCommit(height uint64) {
 
 // filterRequests reports whether the replica gets batch.
 func (t *blockTracker) filterRequests(batch *api.RequestBatch) bool {
-	hasInput := t.isTarget() && t.Block == blockSelector{} && slices.ContainsFunc(batch.Submits, func(submit *api.Submit) bool {
-		request, err := message.ParseRequest(submit.Request)
-		return err == nil && request.ComputeID(t.network) == t.OrderID
-	})
+	hasInput := t.isTarget() && slices.ContainsFunc(batch.Submits, func(submit *api.Submit) bool { return t.isSelectedRequest(submit.Request) })
 	t.observed.HasInput = t.observed.HasInput || hasInput
 	return !hasInput || t.Phase != phaseReceived
 }

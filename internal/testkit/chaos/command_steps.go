@@ -44,8 +44,8 @@ func newStepsCommand(env *environment) *cobra.Command {
 	var isListing bool
 	command := &cobra.Command{
 		Use:   "steps [--match REGEXP]",
-		Short: "Kill and partition a whole ledger at each step of a transfer and of a ten-ledger merge",
-		Long: "Kill and partition the source, the destination and the issuer at each step of a transfer and of a ten-ledger\n" +
+		Short: "Kill and partition a whole ledger at each step of a transfer, a swap and a merge",
+		Long: "Kill and partition the source, the destination and the issuer at each step of a transfer, a swap and a\n" +
 			"merge, and check that each receipt has one controller. A case is named SCENARIO/ROLE/BLOCK/PHASE/FAULT/OUTAGE.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -114,7 +114,7 @@ func (env *environment) runUntilFailure(ctx context.Context, subdirectory string
 	err := ctx.Err()
 	if err == nil {
 		options := devnet.Options{LedgerCount: cases[0].scenario.getLedgerCount()}
-		options.Policies.RequireConfirmed = !cases[0].scenario.needsFast
+		options.Policies.RequireConfirmed = !cases[0].scenario.isFast
 		err = clusterEnv.runWithCluster(ctx, options, func(cluster *Cluster) error {
 			sdk, err := client.Open(cluster.Directory)
 			if err != nil {
@@ -130,7 +130,7 @@ func (env *environment) runUntilFailure(ctx context.Context, subdirectory string
 				fmt.Fprintf(env.stderr, "%s: %v; %s\n", result.Name, result.Progress, result.Outcome)
 			}
 			return nil
-		})
+		}, cases[0].scenario.listDishonestLedgers()...)
 	}
 	if err != nil {
 		results[index].Error = err.Error()

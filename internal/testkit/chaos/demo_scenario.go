@@ -156,12 +156,7 @@ func (t *demoTrader) giveReceiptToLiar(ctx context.Context, isIssuer bool) ([]re
 }
 
 func (t *demoTrader) submitLie(ctx context.Context, lie byzantine.Lie) error {
-	request, err := lie.BuildRequest(demoLiar)
-	if err == nil {
-		request.Deadline = receipt.NewTimestamp(time.Now().Add(client.DefaultLifetime))
-		_, err = t.settleOrder(ctx, client.NewRequest(t.Client.Network(), request))
-	}
-	return err
+	return commitLie(ctx, t.Client, demoLiar, lie, client.DefaultLifetime)
 }
 
 // createDescendants spreads count parts of original over the honest ledgers, in two levels of splits.

@@ -51,7 +51,7 @@ func (t *demoTrader) buildOrder(states []receipt.State, destination label.Ledger
 	}
 	request := client.NewOrder(t.Client.Network(), receipt.Order{Header: header, Items: items}, states)
 	request.Sign(t.Owner)
-	request.AllowUnavailable = true // The load continues through an outage.
+	request.Fast, request.AllowUnavailable = true, true // The load continues through an outage.
 	return request
 }
 

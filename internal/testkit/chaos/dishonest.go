@@ -56,7 +56,8 @@ func (e *executor) runLie(ctx context.Context, fault Fault, liars []label.Ledger
 }
 
 // lieOptions keep a script's orders valid once the liar is suspected, and across overlapping faults.
-var lieOptions = client.Options{AllowTainted: true, Lifetime: 10 * time.Minute}
+// They are fast, because no default order of a copy is ever SAVED.
+var lieOptions = client.Options{Fast: true, AllowTainted: true, Lifetime: 10 * time.Minute}
 
 // runStep calls step unless the script has failed, and returns its first output, if any.
 func (s *lieScript) runStep(step func() ([]message.ReceiptView, error)) message.ReceiptView {
@@ -115,17 +116,21 @@ func (s *lieScript) acquireReceipt() receipt.State {
 	return s.transferReceipt(s.issueReceipt(honestIssuer), s.liar).State
 }
 
-func (s *lieScript) buildLieRequest(liar label.LedgerID, lie byzantine.Lie) *client.Request {
+// commitLie returns once liar has saved the request of lie.
+func commitLie(ctx context.Context, sdk *client.Client, liar label.LedgerID, lie byzantine.Lie, lifetime time.Duration) error {
 	content, err := lie.BuildRequest(liar)
 	if err != nil {
-		s.err = err
+		return err
 	}
-	content.Deadline, content.Reference = receipt.NewTimestamp(time.Now().Add(lieOptions.Lifetime)), rand.Text()
-	return client.NewRequest(s.Client.Network(), content)
+	content.Deadline, content.Reference = receipt.NewTimestamp(time.Now().Add(lifetime)), rand.Text()
+	_, err = (&driver.Driver{Client: sdk}).RequireSaved(ctx, client.NewRequest(sdk.Network(), content))
+	return err
 }
 
 func (s *lieScript) commitLie(liar label.LedgerID, lie byzantine.Lie) {
-	s.submitUntilSaved(s.buildLieRequest(liar, lie))
+	if s.err == nil {
+		s.err = commitLie(s.ctx, s.Client, liar, lie, lieOptions.Lifetime)
+	}
 }
 
 // buildLie returns the fixed form of kind, and the order that it forges, if any.

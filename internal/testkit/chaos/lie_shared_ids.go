@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -26,8 +25,6 @@ func (s *lieScript) runSharedIDs() {
 		if err != nil {
 			return nil, err
 		}
-		split.Order.Header.Mode = receipt.ModeFast // The issuer would never confirm it.
-		split = client.NewRequest(s.Client.Network(), split.Request)
 		split.Sign(s.Owner)
 		return s.RequireSaved(s.ctx, split)
 	}).State

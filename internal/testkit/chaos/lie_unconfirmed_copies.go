@@ -40,7 +40,7 @@ func (s *lieScript) runUnconfirmedCopies() {
 // forgeCopies returns an order of state to each honest ledger, and its Export to that ledger and to otherReceivers.
 func (s *lieScript) forgeCopies(state receipt.State, otherReceivers ...label.LedgerID) (orders []*client.Request, exports []byzantine.Forgery) {
 	for destination := range s.honestLedgers.All() {
-		order := s.signTransferWithOptions(state, destination, client.Options{AllowTainted: true, Lifetime: copyLifetime})
+		order := s.signTransferWithOptions(state, destination, client.Options{Fast: true, AllowTainted: true, Lifetime: copyLifetime})
 		if s.err != nil {
 			return nil, nil
 		}

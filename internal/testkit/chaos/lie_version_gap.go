@@ -24,7 +24,7 @@ func (s *lieScript) runIssuerVersionGap() {
 	s.waitForFaultEnd()
 	lieTime := time.Now()
 	lie, order := s.buildLie(byzantine.VersionGap, byzantine.LieContext{Victim: secondBuyer, State: spent})
-	for _, forgery := range slices.Backward(lie.Messages) { // The Confirm arrives first, so the copy is never unconfirmed.
+	for _, forgery := range slices.Backward(lie.Messages) { // The ConfirmExport precedes the Export, so the copy is never unconfirmed.
 		s.sendForgeries(forgery)
 	}
 	secondParts := s.splitCopy(s.watchUntilSaved(order).State)
@@ -38,7 +38,7 @@ func (s *lieScript) runIssuerVersionGap() {
 // forgeConfirm makes the liar confirm the only input of order, whatever its registry holds.
 func (s *lieScript) forgeConfirm(order *client.Request) *client.Request {
 	if s.err == nil {
-		s.sendForgeries(byzantine.ForgeNotice(message.KindConfirm, order.ID, &order.InputStates[0], label.NewSet(order.Order.Header.Destination)))
+		s.sendForgeries(byzantine.ForgeNotice(message.KindConfirmExport, order.ID, &order.InputStates[0], label.NewSet(order.Order.Header.Destination)))
 	}
 	return order
 }

@@ -109,11 +109,12 @@ func (s *lieScript) runInventedState() {
 	s.waitForDispute(s.watchUntilSaved(s.tellLie(byzantine.InventedState, receipt.State{})).State)
 }
 
-// runFalseNotice sends a Confirm or Dispute that only the issuer may send, before and after the settlement.
+// runFalseNotice sends a ConfirmExport and a Confirm or Dispute, which only the issuer may send, before and after the settlement.
 func (s *lieScript) runFalseNotice(kind byzantine.LieKind) {
 	export, order := s.buildLie(byzantine.InventedState, byzantine.LieContext{Victim: secondBuyer})
 	notice, _ := s.buildLie(kind, byzantine.LieContext{Victim: secondBuyer, Earlier: convertForLie(order)})
-	s.sendForgeries(slices.Concat(notice.Messages, export.Messages, notice.Messages)...)
+	reservation, _ := s.buildLie(byzantine.FalseConfirmExport, byzantine.LieContext{Earlier: convertForLie(order)})
+	s.sendForgeries(slices.Concat(reservation.Messages, notice.Messages, export.Messages, reservation.Messages, notice.Messages)...)
 	s.waitForDispute(s.watchUntilSaved(order).State)
 }
 

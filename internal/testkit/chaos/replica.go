@@ -87,8 +87,5 @@ func newMachine(current *conditionsFile, config replica.Config, host replica.Hos
 	if behavior := current.Load().Behavior; behavior != 0 {
 		return byzantine.NewReplica(config, host, store, now, behavior)
 	}
-	if current.Load().IsDishonest {
-		return replica.New(config, host, store, now)
-	}
 	return newTrackedReplica(current.trackers, config, host, store, now)
 }

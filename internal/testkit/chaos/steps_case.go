@@ -12,12 +12,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/benchmark/calllog"
 	"github.com/tevora-clearing/tessera/internal/benchmark/checker"
 	"github.com/tevora-clearing/tessera/internal/benchmark/driver"
-	"github.com/tevora-clearing/tessera/internal/clients/health"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -46,12 +45,14 @@ type stepRun struct {
 	stepCase
 	recordingClient
 	result *stepResult
-	// receiptIDs holds the inputs of order, and then its output.
+	// receiptIDs holds the inputs of order, and then its outputs, if they have new IDs.
 	receiptIDs []receipt.ID
 	order      *client.Request
 	// submission sets outcome.
 	submission errgroup.Group
 	outcome    client.Outcome
+	// endRefusalCause, unless nil, follows the outcome.
+	endRefusalCause func() error
 }
 
 // runStepCase runs one case on new receipts and fills result. After an error the cluster may still have faults.
@@ -60,7 +61,9 @@ func (c *Cluster) runStepCase(ctx context.Context, sdk *client.Client, selected 
 	if err != nil {
 		return err
 	}
-	run := &stepRun{stepCase: selected, result: result, recordingClient: recordingClient{Driver: driver.New(sdk, c.Directory), cluster: c}}
+	run := &stepRun{stepCase: selected, result: result, recordingClient: recordingClient{
+		Driver: driver.New(sdk, c.Directory), cluster: c, counterparty: client.NewSigner(identity.GenerateKey()),
+	}}
 	run.History = calllog.NewWriter(historyFile)
 	runErr := run.runStages(ctx)
 	exits, err := c.RestartExited()
@@ -96,47 +99,6 @@ func (r *stepRun) runStages(ctx context.Context) (err error) {
 }
 
 func (r *stepRun) listLedgers() label.Set { return label.NewRangeSet(r.scenario.getLedgerCount()) }
-
-// prepareOrder creates the inputs and signs the order. In a merge, every ledger but stepSource issues its own input.
-func (r *stepRun) prepareOrder(ctx context.Context) (err error) {
-	sources := []label.LedgerID{stepSource}
-	if r.scenario.isMerge {
-		sources = r.listLedgers().Members()
-	}
-	inputs := make([]receipt.State, len(sources))
-	var group errgroup.Group
-	for index, source := range sources {
-		group.Go(func() (err error) {
-			issuer := source
-			if source == stepSource {
-				issuer = stepIssuer
-			}
-			inputs[index], err = r.createReceipt(ctx, issuer, source)
-			if err == nil && source == stepSource && r.scenario.refusal == staleInput {
-				_, err = r.transferReceipts(ctx, inputs[index:index+1], source, client.Saved)
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	buildOrder := r.Client.BuildTransfer
-	if r.scenario.isMerge {
-		buildOrder = r.Client.BuildMerge
-	}
-	r.order, err = buildOrder(inputs, stepDestination, r.Owner.PublicKey(), r.getOptions(r.scenario.isConfirmed))
-	if err != nil {
-		return err
-	}
-	r.order.Sign(r.Owner)
-	r.order.AllowUnavailable = true // A case can fail a ledger before the submission.
-	outputs, err := receipt.ApplyOrder(r.order.ID, &r.order.Order, inputs)
-	for _, state := range slices.Concat(inputs, outputs) {
-		r.receiptIDs = append(r.receiptIDs, state.ID)
-	}
-	return err
-}
 
 // readInitialState records the idle state, from which no later answer may regress.
 func (r *stepRun) readInitialState(ctx context.Context) error {
@@ -194,34 +156,13 @@ func (r *stepRun) runToBreakpoint(ctx context.Context, point *breakpoint) error 
 	if err != nil || r.phase == phaseUnsubmitted {
 		return err
 	}
-	if r.scenario.refusal != lateExport {
-		r.startSubmission(ctx)
-	} else if err := r.submitWithLateExport(ctx); err != nil {
+	if err := r.submitOrder(ctx); err != nil {
 		return err
 	}
 	return pollUntilSuccess(ctx, filePollInterval, func() error {
 		_, err := r.cluster.checkPhase(point)
 		return err
 	})
-}
-
-// submitWithLateExport lets the deadline pass once only the last input's Export to the destination is outstanding.
-func (r *stepRun) submitWithLateExport(ctx context.Context) error {
-	lateSource := r.order.InputStates[len(r.order.InputStates)-1].Controller
-	endFault, err := r.cluster.InjectFault(ctx, Fault{Kind: Partition, Target: selectLedger(lateSource), Peers: selectLedger(stepDestination)})
-	if err != nil {
-		return err
-	}
-	r.startSubmission(ctx)
-	err = r.waitForSources(ctx, func(status message.Status) bool { return status == message.StatusOutgoing })
-	if err == nil {
-		err = r.waitForHealth(ctx, "no backlog but the late Export", func(ledger *health.Ledger) bool {
-			return !slices.ContainsFunc(ledger.Channels, func(backlog api.ChannelBacklog) bool {
-				return ledger.Ledger != lateSource || backlog.Peer != stepDestination
-			})
-		})
-	}
-	return errors.Join(err, r.advanceClocks(ctx), endFault())
 }
 
 // advanceClocks moves the clocks of all replicas past the order's deadline.
@@ -297,9 +238,13 @@ func (r *stepRun) waitForOutcome(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	isSaved, isRefusalExpected := r.outcome.Status == client.Saved, r.scenario.refusal != noRefusal
-	if hasExpired := r.isLong && r.outcome.Reason == message.ReasonExpired; isSaved == isRefusalExpected && !hasExpired {
+	if hasExpired := r.isLong && r.outcome.Reason == message.ReasonExpired; r.outcome.Reason != r.scenario.refusal && !hasExpired {
 		return fmt.Errorf("the order is %v with reason %v, which the case does not explain", r.outcome.Status, r.outcome.Reason)
+	}
+	if r.endRefusalCause != nil {
+		if err := r.endRefusalCause(); err != nil {
+			return err
+		}
 	}
 	return r.waitUntilIdle(ctx)
 }
@@ -317,14 +262,13 @@ func (r *stepRun) checkFinalState(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := r.transferReceipts(ctx, spendable, stepIssuer, client.Saved); err != nil {
+	if err := r.transferReceipts(ctx, spendable, stepIssuer, client.Saved); err != nil {
 		return fmt.Errorf("onward transfer: %w", err)
 	}
 	var group errgroup.Group
 	for index := range r.order.InputStates {
 		group.Go(func() error {
-			_, err := r.transferReceipts(ctx, r.order.InputStates[index:index+1], stepDestination, client.Refused)
-			return err
+			return r.transferReceipts(ctx, r.order.InputStates[index:index+1], stepDestination, client.Refused)
 		})
 	}
 	if err := group.Wait(); err != nil {

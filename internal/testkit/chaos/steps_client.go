@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,35 +24,50 @@ const stepOrderLifetime = 5 * time.Minute
 type recordingClient struct {
 	*driver.Driver
 	cluster *Cluster
+	// counterparty is the second owner of a swap.
+	counterparty client.Signer
 }
 
 func readClock() receipt.Timestamp { return receipt.NewTimestamp(time.Now()) }
 
-func (c *recordingClient) getOptions(isConfirmed bool) client.Options {
-	return client.Options{Lifetime: c.cluster.getConditions().ClockOffset + stepOrderLifetime, Confirmed: isConfirmed}
+func (c *recordingClient) getOptions(isFast bool) client.Options {
+	return client.Options{Lifetime: c.cluster.getConditions().ClockOffset + stepOrderLifetime, Fast: isFast}
 }
 
-// transferReceipts runs a transfer in confirmed mode.
-func (c *recordingClient) transferReceipts(ctx context.Context, states []receipt.State, destination label.LedgerID, expected client.Status) ([]receipt.State, error) {
-	request, err := c.SignTransfer(states, destination, c.getOptions(true))
-	if err != nil {
-		return nil, err
+// signOrder also lets order be sent while one of its ledgers is down.
+func (c *recordingClient) signOrder(order *client.Request) *client.Request {
+	for _, signer := range []client.Signer{c.Owner, c.counterparty} {
+		if slices.Contains(order.ListMissingSigners(), signer.PublicKey()) {
+			order.Sign(signer)
+		}
 	}
-	outcome, err := c.RequireOutcome(ctx, request, expected)
-	return driver.ListStates(outcome.Receipts), err
+	order.AllowUnavailable = true
+	return order
 }
 
-// createReceipt returns a new, confirmed receipt of issuer at controller.
-func (c *recordingClient) createReceipt(ctx context.Context, issuer, controller label.LedgerID) (receipt.State, error) {
-	issued, err := c.IssueReceipts(ctx, issuer, 1, c.getOptions(false))
-	states := driver.ListStates(issued)
-	if err == nil && controller != issuer {
-		states, err = c.transferReceipts(ctx, states, controller, client.Saved)
+// transferReceipts runs a default order that gives states to c.Owner.
+func (c *recordingClient) transferReceipts(ctx context.Context, states []receipt.State, destination label.LedgerID, expected client.Status) error {
+	order, err := c.Client.BuildTransfer(states, destination, c.Owner.PublicKey(), c.getOptions(false))
+	if err == nil {
+		_, err = c.RequireOutcome(ctx, c.signOrder(order), expected)
+	}
+	return err
+}
+
+// createReceipt returns a new receipt of issuer that owner holds at controller. Only a fast order does not wait for its registration.
+func (c *recordingClient) createReceipt(ctx context.Context, issuer, controller label.LedgerID, owner client.Signer, isFast bool) (receipt.State, error) {
+	views, err := c.IssueReceipts(ctx, issuer, 1, c.getOptions(false))
+	if err == nil && (controller != issuer || owner.PublicKey() != c.Owner.PublicKey()) {
+		var order *client.Request
+		order, err = c.Client.BuildTransfer(driver.ListStates(views), controller, owner.PublicKey(), c.getOptions(isFast))
+		if err == nil {
+			views, err = c.RequireSaved(ctx, c.signOrder(order))
+		}
 	}
 	if err != nil {
 		return receipt.State{}, err
 	}
-	return states[0], nil
+	return views[0].State, nil
 }
 
 // readReceipts reads ids at each of ledgers concurrently. The result is indexed by ledger, then like ids.

@@ -14,22 +14,25 @@ const (
 	stepIssuer label.LedgerID = iota
 	stepSource
 	stepDestination
-	transferLedgerCount = 3
+	// secondSource holds the other input of an order that has two. No case fails it.
+	secondSource
 	// mergeLedgerCount ledgers each hold one input of a merge.
 	mergeLedgerCount = 10
 )
 
 var roleNames = [...]string{stepIssuer: "issuer", stepSource: "source", stepDestination: "destination"}
 
-// refusalCause is how a scenario makes the destination refuse its order.
-type refusalCause int
+// orderShape selects the inputs and items of a scenario's order.
+type orderShape int
 
 const (
-	noRefusal refusalCause = iota
-	// lateExport delays the Export of the last input until after the deadline.
-	lateExport
-	// staleInput makes stepSource decline, because it has a later version of its input.
-	staleInput
+	singleTransfer orderShape = iota
+	// twoIssuerSwap has two owners. secondSource issues its input.
+	twoIssuerSwap
+	// twoSourceBasket transfers two receipts of stepIssuer.
+	twoSourceBasket
+	// wideMerge has an input on every ledger. Each but stepSource issues its own.
+	wideMerge
 )
 
 // protocolBlock is one of the blocks that an order causes.
@@ -43,93 +46,125 @@ type protocolBlock struct {
 
 // stepScenario is one path through the protocol.
 type stepScenario struct {
-	name                 string
-	isMerge, isConfirmed bool
-	// needsFast marks a path on which the destination settles before the Confirm. The others run under the default policy.
-	needsFast bool
-	refusal   refusalCause
-	blocks    []protocolBlock
+	name  string
+	shape orderShape
+	// isFast selects a fast order and fast destinations. The others run under the default policy.
+	isFast bool
+	// refusal is the reason for which the scenario has its order refused, if any:
+	//   - expired delays the Export of the last input until after the deadline.
+	//   - input_mismatch gives stepSource a later version of its input.
+	//   - issuer_declined makes secondSource withhold the Settle that gave it its input.
+	//   - cancelled delays the issuer's ConfirmExport until the owner has cancelled the order.
+	refusal message.Reason
+	blocks  []protocolBlock
 }
 
-func selectFirst(kind message.Kind) blockSelector {
-	return blockSelector{Message: kind, SenderCount: 1}
+func selectFirst(kind message.Kind) blockSelector { return selectLast(kind, 1) }
+
+func selectLast(kind message.Kind, senderCount int) blockSelector {
+	return blockSelector{Message: kind, SenderCount: senderCount}
 }
 
-// The destination of a merge sends itself no frame, and stepSource issues none of the inputs.
+// The blocks of several scenarios. A statement can overtake the one that it needs, so an issuer's output selects its block.
 var (
-	lastExport  = blockSelector{Message: message.KindExport, SenderCount: mergeLedgerCount - 1}
-	lastConfirm = blockSelector{Message: message.KindConfirm, SenderCount: mergeLedgerCount - 2}
+	orderBlock       = protocolBlock{stepSource, "order", blockSelector{Request: message.RequestOrder}, true}
+	reservationBlock = protocolBlock{stepIssuer, "export", blockSelector{Message: message.KindExport, SenderCount: 1, SentMessage: message.KindConfirmExport}, true}
+	decisionBlock    = protocolBlock{stepDestination, "decision", blockSelector{Event: message.EventSettled}, true}
+	settleBlock      = protocolBlock{stepSource, "settle", selectFirst(message.KindSettle), false}
+	registration     = blockSelector{Message: message.KindSettle, SenderCount: 1, Event: message.EventRegistered}
+	returnBlocks     = []protocolBlock{
+		{stepSource, "return", selectFirst(message.KindReturn), true},
+		{stepIssuer, "return", selectFirst(message.KindReturn), false},
+	}
+	restoreBlocks = slices.Concat(returnBlocks, []protocolBlock{
+		{stepIssuer, "restore", blockSelector{Message: message.KindRestore, SenderCount: 1, SentMessage: message.KindConfirm}, true},
+		{stepSource, "confirm", selectFirst(message.KindConfirm), false},
+	})
+	lateExportBlocks = slices.Concat([]protocolBlock{{stepDestination, "export", selectFirst(message.KindExport), true}}, restoreBlocks)
+	// The destination of a merge sends itself no frame, and stepSource issues none of the inputs.
+	lastMergeExport        = selectLast(message.KindExport, mergeLedgerCount-1)
+	lastMergeConfirmExport = selectLast(message.KindConfirmExport, mergeLedgerCount-2)
 )
 
-var expiredTransferBlocks = []protocolBlock{
-	{stepDestination, "export", selectFirst(message.KindExport), true},
-	{stepSource, "return", selectFirst(message.KindReturn), true},
-	{stepIssuer, "return", selectFirst(message.KindReturn), true},
-	{stepIssuer, "restore", selectFirst(message.KindRestore), false},
-	{stepSource, "confirm", selectFirst(message.KindConfirm), false},
+// listSettlementBlocks returns the blocks of a saved default order, with the given ones before the decision.
+func listSettlementBlocks(destinationBlocks ...protocolBlock) []protocolBlock {
+	return slices.Concat([]protocolBlock{orderBlock, reservationBlock}, destinationBlocks,
+		[]protocolBlock{decisionBlock, settleBlock, {stepIssuer, "registration", registration, false}})
 }
 
 // stepScenarios lists, for a refused order, only the blocks that a saved one does not cause.
 var stepScenarios = []stepScenario{
-	{name: "transfer", needsFast: true, blocks: []protocolBlock{
-		{stepSource, "order", blockSelector{}, true},
+	{name: "fast_transfer", isFast: true, blocks: []protocolBlock{
+		orderBlock, reservationBlock,
 		{stepDestination, "export", selectFirst(message.KindExport), true},
-		{stepIssuer, "export", selectFirst(message.KindExport), true},
-		{stepSource, "settle", selectFirst(message.KindSettleNotice), false},
-		{stepIssuer, "settle", selectFirst(message.KindSettle), false},
+		{stepDestination, "confirm_export", selectFirst(message.KindConfirmExport), false},
+		settleBlock,
+		{stepIssuer, "registration", registration, true},
 		{stepDestination, "confirm", selectFirst(message.KindConfirm), false},
 	}},
-	{name: "confirmed_transfer", isConfirmed: true, blocks: []protocolBlock{
-		{stepSource, "order", blockSelector{}, true},
-		{stepDestination, "export", selectFirst(message.KindExport), false},
-		{stepIssuer, "export", selectFirst(message.KindExport), true},
-		{stepDestination, "confirm", selectFirst(message.KindConfirm), false},
-		{stepDestination, "decision", blockSelector{IsDecision: true}, true},
-		{stepSource, "settle", selectFirst(message.KindSettleNotice), false},
-		{stepIssuer, "settle", selectFirst(message.KindSettle), false},
-	}},
-	{name: "expired_transfer", needsFast: true, refusal: lateExport, blocks: expiredTransferBlocks},
-	{name: "expired_confirmed_transfer", isConfirmed: true, refusal: lateExport, blocks: expiredTransferBlocks},
-	{name: "merge", isMerge: true, blocks: []protocolBlock{
-		{stepSource, "order", blockSelector{}, true},
-		{stepDestination, "first_export", selectFirst(message.KindExport), false},
-		{stepDestination, "last_export", lastExport, false},
-		{stepIssuer, "export", selectFirst(message.KindExport), true},
-		{stepDestination, "last_confirm", lastConfirm, false},
-		{stepDestination, "decision", blockSelector{IsDecision: true}, true},
-		{stepSource, "settle", selectFirst(message.KindSettleNotice), false},
-		{stepIssuer, "settle", selectFirst(message.KindSettle), false},
-	}},
-	{name: "expired_merge", isMerge: true, refusal: lateExport, blocks: []protocolBlock{
-		{stepDestination, "decision", blockSelector{IsDecision: true}, true},
-		{stepDestination, "last_export", lastExport, true},
-		{stepSource, "return", selectFirst(message.KindReturn), true},
-		{stepIssuer, "return", selectFirst(message.KindReturn), true},
-		{stepIssuer, "restore", selectFirst(message.KindRestore), false},
-		{stepSource, "confirm", selectFirst(message.KindConfirm), false},
-	}},
-	{name: "declined_merge", isMerge: true, refusal: staleInput, blocks: []protocolBlock{
-		{stepSource, "order", blockSelector{}, true},
+	{name: "expired_fast_transfer", isFast: true, refusal: message.ReasonExpired, blocks: lateExportBlocks},
+	{name: "transfer", blocks: listSettlementBlocks(
+		protocolBlock{stepDestination, "export", selectFirst(message.KindExport), false},
+		protocolBlock{stepDestination, "confirm_export", selectFirst(message.KindConfirmExport), false},
+	)},
+	{name: "expired_transfer", refusal: message.ReasonExpired, blocks: lateExportBlocks},
+	{name: "cancelled_transfer", refusal: message.ReasonCancelled, blocks: slices.Concat([]protocolBlock{
+		{stepDestination, "cancel", blockSelector{Request: message.RequestCancel}, true},
+	}, returnBlocks)},
+	{name: "swap", shape: twoIssuerSwap, blocks: listSettlementBlocks(
+		protocolBlock{stepDestination, "last_export", selectLast(message.KindExport, 2), false},
+		protocolBlock{stepDestination, "last_confirm_export", selectLast(message.KindConfirmExport, 2), false},
+	)},
+	{name: "declined_basket", shape: twoSourceBasket, refusal: message.ReasonIssuerDeclined, blocks: slices.Concat([]protocolBlock{
+		{stepIssuer, "decline", blockSelector{SentMessage: message.KindDecline}, true},
+		{stepDestination, "decline", selectFirst(message.KindDecline), false},
+	}, returnBlocks)},
+	{name: "merge", shape: wideMerge, blocks: listSettlementBlocks(
+		protocolBlock{stepDestination, "first_export", selectFirst(message.KindExport), false},
+		protocolBlock{stepDestination, "last_export", lastMergeExport, false},
+		protocolBlock{stepDestination, "last_confirm_export", lastMergeConfirmExport, false},
+	)},
+	{name: "expired_merge", shape: wideMerge, refusal: message.ReasonExpired, blocks: slices.Concat([]protocolBlock{
+		{stepDestination, "decision", blockSelector{Event: message.EventRefused}, true},
+		{stepDestination, "last_export", lastMergeExport, true},
+	}, restoreBlocks)},
+	{name: "declined_merge", shape: wideMerge, refusal: message.ReasonInputMismatch, blocks: []protocolBlock{
+		orderBlock,
 		{stepDestination, "decline", selectFirst(message.KindDecline), false},
 	}},
 }
 
-func (s *stepScenario) getLedgerCount() int {
-	if s.isMerge {
-		return mergeLedgerCount
+// listSources returns the ledger of each input, in the order of the inputs.
+func (s *stepScenario) listSources() []label.LedgerID {
+	switch s.shape {
+	case singleTransfer:
+		return []label.LedgerID{stepSource}
+	case wideMerge:
+		return label.NewRangeSet(mergeLedgerCount).Members()
+	default:
+		return []label.LedgerID{stepSource, secondSource}
 	}
-	return transferLedgerCount
+}
+
+func (s *stepScenario) getLedgerCount() int {
+	return int(max(stepDestination, slices.Max(s.listSources()))) + 1
+}
+
+func (s *stepScenario) listDishonestLedgers() []label.LedgerID {
+	if s.refusal == message.ReasonIssuerDeclined {
+		return []label.LedgerID{secondSource}
+	}
+	return nil
 }
 
 func (s *stepScenario) canShareCluster(other *stepScenario) bool {
-	return s.isMerge == other.isMerge && s.needsFast == other.needsFast
+	return s.shape == other.shape && s.isFast == other.isFast && slices.Equal(s.listDishonestLedgers(), other.listDishonestLedgers())
 }
 
 func (b *protocolBlock) listPhases() []phase {
 	phases := []phase{phaseReceived, phaseProposed, phaseLeaderSynced, phaseSynced, phaseCertified, phaseLeaderDelivered, phaseCommitted, phaseDelivered}
 	return slices.DeleteFunc(phases, func(current phase) bool {
-		// The input of a decision is a timer, or that of another listed block.
-		return (current == phaseReceived && b.selector.IsDecision) ||
+		return (current == phaseReceived && !b.selector.hasInput()) ||
 			((current == phaseLeaderDelivered || current == phaseDelivered) && !b.sendsMessages)
 	})
 }
@@ -163,9 +198,9 @@ func listStepCases(holdTime time.Duration) (cases []stepCase) {
 				cases = append(cases, stepCase{scenario, block, current, fault, false, holdTime}, stepCase{scenario, block, current, fault, true, holdTime})
 			}
 		}
-		if scenario.refusal == noRefusal {
+		if scenario.refusal == message.ReasonNone {
 			for role := range roleNames {
-				addStep(protocolBlock{ledger: label.LedgerID(role), name: "order"}, phaseUnsubmitted)
+				addStep(protocolBlock{ledger: label.LedgerID(role), name: orderBlock.name, selector: orderBlock.selector}, phaseUnsubmitted)
 			}
 		}
 		for _, block := range scenario.blocks {
