@@ -42,7 +42,7 @@ func TestSchedules(t *testing.T) {
 		name                             string
 		ledgerCount, seconds, faultCount int
 		expectsRetries, expectsIsolation bool
-		// isFast overrides the default policy. A schedule whose lies need fast selects it by itself.
+		// isFast selects fast orders and fast destinations. A schedule whose lies need those destinations selects them by itself.
 		isFast bool
 	}{
 		{name: "process_faults", ledgerCount: 3, seconds: 8, faultCount: 4, expectsRetries: true},
@@ -73,7 +73,7 @@ func TestSchedules(t *testing.T) {
 				"--ledgers", fmt.Sprint(test.ledgerCount), "--seconds", fmt.Sprint(test.seconds), "--receipts", "10000", "--rate", "150",
 			}
 			if test.isFast {
-				arguments = append(arguments, "--require-confirmed=false")
+				arguments = append(arguments, "--require-confirmed=false", "--fast")
 			}
 			exitCode := runCommand(t, &result, arguments...)
 			if exitCode != 0 || !result.Passed || result.Check.FaultCount != test.faultCount || result.Check.ArchiveCheckCount == 0 ||

@@ -90,7 +90,7 @@ func TestPlantedDisputeOnSilence(t *testing.T) {
 	var bugs []planted.Bug
 	for _, scenario := range []string{"backlog", "restart", "lying_replica"} {
 		bugs = append(bugs, planted.Bug{
-			Name: scenario, File: "../../replica/ledger/dispute.go", Old: "SilenceTimeout = time.Minute", New: "SilenceTimeout = 0",
+			Name: scenario, File: "../../replica/ledger/block/probe.go", Old: "SilenceTimeout = time.Minute", New: "SilenceTimeout = 0",
 			TestArguments: []string{".", "-run", "TestIssuerFaultsCauseNoDispute/" + scenario}, ExpectedOutput: "disputes were sent",
 		})
 	}

@@ -54,20 +54,29 @@ func (c *recordingClient) transferReceipts(ctx context.Context, states []receipt
 	return err
 }
 
-// createReceipt returns a new receipt of issuer that owner holds at controller. Only a fast order does not wait for its registration.
-func (c *recordingClient) createReceipt(ctx context.Context, issuer, controller label.LedgerID, owner client.Signer, isFast bool) (receipt.State, error) {
-	views, err := c.IssueReceipts(ctx, issuer, 1, c.getOptions(false))
-	if err == nil && (controller != issuer || owner.PublicKey() != c.Owner.PublicKey()) {
-		var order *client.Request
-		order, err = c.Client.BuildTransfer(driver.ListStates(views), controller, owner.PublicKey(), c.getOptions(isFast))
-		if err == nil {
-			views, err = c.RequireSaved(ctx, c.signOrder(order))
-		}
+// sellReceipt returns state after its transfer. Only a fast order does not wait for the registration.
+func (c *recordingClient) sellReceipt(ctx context.Context, state receipt.State, destination label.LedgerID, buyer client.Signer, isFast bool) (receipt.State, error) {
+	order, err := c.Client.BuildTransfer([]receipt.State{state}, destination, buyer.PublicKey(), c.getOptions(isFast))
+	if err != nil {
+		return state, err
 	}
+	views, err := c.RequireSaved(ctx, c.signOrder(order))
+	if err != nil {
+		return state, err
+	}
+	return views[0].State, nil
+}
+
+// createReceipt returns a new, confirmed receipt of issuer that owner holds at controller.
+func (c *recordingClient) createReceipt(ctx context.Context, issuer, controller label.LedgerID, owner client.Signer) (receipt.State, error) {
+	issued, err := c.IssueReceipts(ctx, issuer, 1, c.getOptions(false))
 	if err != nil {
 		return receipt.State{}, err
 	}
-	return views[0].State, nil
+	if state := issued[0].State; controller != issuer || owner.PublicKey() != state.Owner {
+		return c.sellReceipt(ctx, state, controller, owner, false)
+	}
+	return issued[0].State, nil
 }
 
 // readReceipts reads ids at each of ledgers concurrently. The result is indexed by ledger, then like ids.

@@ -46,22 +46,30 @@ func (r *stepRun) prepareOrder(ctx context.Context) error {
 func (r *stepRun) createInput(ctx context.Context, source label.LedgerID) (receipt.State, error) {
 	switch {
 	case source == stepSource:
-		input, err := r.createReceipt(ctx, stepIssuer, source, r.Owner, false)
+		input, err := r.createReceipt(ctx, stepIssuer, source, r.Owner)
 		if err == nil && r.scenario.refusal == message.ReasonInputMismatch {
 			err = r.transferReceipts(ctx, []receipt.State{input}, source, client.Saved)
 		}
 		return input, err
 	case r.scenario.shape == twoIssuerSwap:
-		return r.createReceipt(ctx, source, source, r.counterparty, false)
+		return r.createReceipt(ctx, source, source, r.counterparty)
 	case r.scenario.shape == wideMerge:
-		return r.createReceipt(ctx, source, source, r.Owner, false)
+		return r.createReceipt(ctx, source, source, r.Owner)
 	}
-	// An issuer declines no Export of an honest source.
-	if err := r.commitLie(ctx, byzantine.Lie{Policy: &byzantine.Policy{WithholdFrom: label.NewSet(stepIssuer), WithheldKind: message.KindSettleNotice}}); err != nil {
-		return receipt.State{}, err
+	return r.createUnregisteredInput(ctx)
+}
+
+// createUnregisteredInput makes secondSource withhold the Settle of a purchase, because an issuer declines no Export of an honest source.
+func (r *stepRun) createUnregisteredInput(ctx context.Context) (receipt.State, error) {
+	state, err := r.createReceipt(ctx, stepIssuer, stepSource, r.Owner)
+	if err == nil {
+		err = r.commitLie(ctx, byzantine.Lie{Policy: &byzantine.Policy{WithholdFrom: label.NewSet(stepIssuer), WithheldKind: message.KindSettleNotice}})
+	}
+	if err != nil {
+		return state, err
 	}
 	r.endRefusalCause = func() error { return r.commitLie(ctx, byzantine.Lie{Policy: new(byzantine.Policy), Disclose: true}) }
-	return r.createReceipt(ctx, stepIssuer, source, r.Owner, true)
+	return r.sellReceipt(ctx, state, secondSource, r.Owner, true)
 }
 
 func (r *stepRun) commitLie(ctx context.Context, lie byzantine.Lie) error {

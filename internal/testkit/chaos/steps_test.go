@@ -14,21 +14,25 @@ func TestSteps(t *testing.T) {
 	t.Parallel()
 	for name, cases := range map[string][]string{
 		"source": {
-			"transfer/source/order/unsubmitted/kill/long",
-			"transfer/source/order/leader_synced/kill/short",
-			"transfer/source/order/committed/kill/long",
-			"transfer/source/settle/received/partition/long",
-			"expired_transfer/source/return/synced/kill/short",
-			"expired_transfer/source/return/leader_delivered/kill/short",
+			"fast_transfer/source/order/unsubmitted/kill/long",
+			"fast_transfer/source/order/leader_synced/kill/short",
+			"fast_transfer/source/order/committed/kill/long",
+			"fast_transfer/source/settle/received/partition/long",
+			"expired_fast_transfer/source/return/synced/kill/short",
+			"expired_fast_transfer/source/return/leader_delivered/kill/short",
 		},
 		"destination_and_issuer": {
-			"transfer/destination/export/leader_delivered/kill/long",
-			"transfer/destination/export/proposed/kill/long",
-			"confirmed_transfer/issuer/export/certified/kill/short",
-			"expired_transfer/issuer/return/delivered/partition/short",
-			"expired_confirmed_transfer/issuer/return/synced/kill/short",
+			"fast_transfer/destination/export/leader_delivered/kill/long",
+			"fast_transfer/destination/export/proposed/kill/long",
+			"transfer/issuer/export/certified/kill/short",
+			"transfer/issuer/registration/committed/kill/short",
+			"expired_fast_transfer/issuer/restore/delivered/partition/short",
+			"expired_transfer/issuer/return/synced/kill/short",
+			"cancelled_transfer/destination/cancel/leader_delivered/kill/short",
 		},
-		"merge": {
+		"several_sources": {
+			"swap/issuer/registration/received/kill/long",
+			"declined_basket/issuer/decline/leader_delivered/kill/short",
 			"merge/destination/decision/leader_delivered/kill/long",
 			"expired_merge/destination/decision/committed/partition/short",
 			"declined_merge/source/order/synced/kill/short",
@@ -44,7 +48,7 @@ func TestSteps(t *testing.T) {
 
 // The hold time covers two view changes and several rounds of head comparison.
 func TestBreakpointHoldsOnASlowMachine(t *testing.T) {
-	runSteps(t, []string{"transfer/source/order/leader_synced/kill/short", "transfer/source/order/leader_delivered/kill/short"}, "--hold", "5s")
+	runSteps(t, []string{"fast_transfer/source/order/leader_synced/kill/short", "transfer/source/order/leader_delivered/kill/short"}, "--hold", "5s")
 }
 
 func runSteps(t *testing.T, cases []string, flags ...string) (report stepReport) {
@@ -64,20 +68,20 @@ func runSteps(t *testing.T, cases []string, flags ...string) (report stepReport)
 func TestStepsCatchPlantedBugs(t *testing.T) {
 	selectGroup := func(name string) []string { return []string{".", "-run", "^TestSteps$/" + name} }
 	planted.Run(t, []planted.Bug{{
-		Name: "source_restores_after_deadline", File: "../../replica/ledger/source.go",
-		Old: "export := l.findOpenExport(&orderID, destination)",
-		New: "export := l.findOpenExport(&orderID, destination)\n" +
-			"if export != nil && l.block.Time > orderID.Deadline() && l.loadRecord(receipt.ID(export.getInputs()), &l.record) {\n" +
-			"l.record.isOutgoing = false; l.storeRecord(&l.record); l.closeExport(orderID, export); return }",
+		Name: "source_restores_after_deadline", File: "../../replica/ledger/source/outcome.go",
+		Old: "export := r.findOpenExport(orderID, destination)",
+		New: "export := r.findOpenExport(orderID, destination)\n" +
+			"if export != nil && r.Block.Time > orderID.Deadline() && r.IsOutgoingUnder(receipt.ID(export.getInputs()), orderID, &r.record) {\n" +
+			"r.record.IsOutgoing = false; r.StoreRecord(&r.record); r.closeExport(orderID, export); return }",
 		TestArguments: selectGroup("source"), ExpectedOutput: "the history has .*(is ACTIVE|not linearizable)",
 	}, {
-		Name: "source_drops_returned_input", File: "../../replica/ledger/source.go",
-		Old:           "func (l *Ledger) handleReturn(returned *preparedMessage) {",
-		New:           "func (l *Ledger) handleReturn(returned *preparedMessage) { l.handleSettle(returned.Author, returned.OrderID)",
+		Name: "source_drops_returned_input", File: "../../replica/ledger/source/outcome.go",
+		Old:           "func (r *Rules) HandleReturn(returned *block.Message) {",
+		New:           "func (r *Rules) HandleReturn(returned *block.Message) { r.HandleSettle(returned.Author, &returned.OrderID)",
 		TestArguments: selectGroup("source"), ExpectedOutput: "the history has .*is MOVED",
 	}, {
 		Name: "vote_before_sync", File: "../../replica/consensus/log.go",
-		Old: "\tif err := log.Sync()", New: "\tif len(b.blocks) > 0 { return nil }\n\tif err := log.Sync()",
+		Old: "\tif err := log.Sync()", New: "\tif len(b.blocks) > 0 { return writeMark(marks, b.mark) }\n\tif err := log.Sync()",
 		TestArguments: selectGroup("destination"), ExpectedOutput: "leader_delivered/kill/long FAILED",
 	}})
 }
