@@ -2,15 +2,11 @@ package execution
 
 import (
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/legacy"
 )
 
 // Package legacy executes the blocks of a ledger from an earlier release, up to and including its
 // upgrade block, and package ledger all others. The two share the tables whose format is unchanged.
-
-// firstLiveRulesVersion is the version that an upgrade block selects.
-const firstLiveRulesVersion = min(legacy.UpgradeRulesVersion, ledger.LatestRulesVersion)
 
 // version1TableNames lists all tables of storage format version 1, in its order.
 var version1TableNames = append(legacy.ListVersion1Tables(), "channel/peers", "channel/outbox", "channel/links", "replica.log_bytes")
@@ -25,14 +21,14 @@ func (e *Engine) NeedsUpgrade() bool { return e.needsUpgrade.Load() }
 // setRulesVersion follows a commit or the installation of a snapshot.
 func (e *Engine) setRulesVersion(version uint8) {
 	e.rulesVersion = version
-	e.needsUpgrade.Store(version < firstLiveRulesVersion)
+	e.needsUpgrade.Store(version < legacy.UpgradeRulesVersion)
 }
 
 // UsesFormatVersion1 reports whether the ledger has yet to execute the block that switches its storage format.
 func (e *Engine) UsesFormatVersion1() bool { return legacy.UsesFormatVersion1(e.rulesVersion) }
 
 func (e *Engine) isLegacyBlock(inputs *Inputs) bool {
-	return e.NeedsUpgrade() || e.CommittedHeight() == 0 && inputs.RulesVersion < firstLiveRulesVersion
+	return e.NeedsUpgrade() || e.CommittedHeight() == 0 && inputs.RulesVersion < legacy.UpgradeRulesVersion
 }
 
 // executeLegacyBlock gives the frozen rules the encoded inputs, because the live ones decode them differently.
