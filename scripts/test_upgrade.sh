@@ -79,8 +79,8 @@ post_order() {
     --data "$3" "$gateway_url/v1/$1" | jq -c '{outcome, order_id, id: .receipts[0].id, version: .receipts[0].version}'
 }
 # Release b3ceb6e rejects from_owner, and later ones require it. A repeated idempotency key needs the same body.
-seller_fields='{}'
-if [[ $("$old_binary" transfer --help) == *--from-owner* ]]; then seller_fields='{from_owner: "alice"}'; fi
+seller_fields='{}' seller_flag=
+if [[ $("$old_binary" transfer --help) == *--from-owner* ]]; then seller_fields='{from_owner: "alice"}' seller_flag=--from-owner=alice; fi
 post_orders() {
   for index in $(seq 20); do
     issued=$(post_order issue "issue-$index" '{"ledger": 0, "owner": "alice", "kind": "zinc/A", "quantity": "1t", "warrant": "G-'"$index"'"}')
@@ -124,7 +124,7 @@ redeemed=$(issue_copper "$old_binary" 0 W4 --quiet)
 merged=$("$old_binary" merge "$(issue_copper "$old_binary" 0 W5 --quiet)" "$(issue_copper "$old_binary" 1 W6 --quiet)" --to-ledger 1 --quiet)
 receipt_ids="$moved $swapped $tainted $redeemed $merged $("$old_binary" split "$merged" --quantity 30t --quiet)"
 "$old_binary" transfer "$moved" --to-ledger 2
-order_id=$("$old_binary" transfer "$moved" --to-ledger 1 --to-owner bob --confirmed --json | jq -r .order_id)
+order_id=$("$old_binary" transfer "$moved" --to-ledger 1 --to-owner bob $seller_flag --confirmed --json | jq -r .order_id)
 "$old_binary" transfer "$tainted" --to-ledger 0 --confirmed
 "$old_binary" redeem "$redeemed"
 "$old_binary" order create --transfer "$moved=alice" --transfer "$swapped=bob" --to-ledger 0 --output order.json

@@ -41,7 +41,7 @@ func (l *Ledger) maybeRaiseRulesVersion(version uint8) {
 		// A peer's earlier rules may have dropped any of these.
 		l.announcePolicy(context.Known)
 		l.informOfFaults(context.Known)
-		l.issuer.DeleteOwnDigests()
+		l.issuer.CleanUpDigests()
 		if !context.Retired.IsEmpty() {
 			l.issuer.ScheduleRegistryScan()
 		}

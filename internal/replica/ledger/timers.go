@@ -81,7 +81,7 @@ func (l *Ledger) handleTimer(kind state.TimerKind, argument []byte, due receipt.
 	case state.TimerStepCheck:
 		l.issuer.CheckParkedStep(argument, due)
 	case state.TimerDigestCleanup:
-		l.issuer.DeleteOwnDigests()
+		l.issuer.CleanUpDigests()
 	case state.TimerChallengeCheck:
 		l.faults.CheckChallenge(argument)
 	case state.TimerAnsweredGap:

@@ -243,6 +243,22 @@ func (n *network) checkAtRest() {
 	}
 }
 
+// checkRegistries requires each issuer to know the states of its backing at other ledgers, as a retirement needs.
+func (n *network) checkRegistries() {
+	for _, m := range n.members[:issuerCount] {
+		expected := slices.DeleteFunc(n.listStates(), func(state receipt.State) bool { return state.Controller == m.id || !state.Backing.Contains(m.id) })
+		knownCount := 0
+		m.live.ScanStranded(label.NewRangeSet(ledgerCount), 0, math.MaxUint32, func(state *receipt.State) {
+			if knownCount++; !slices.ContainsFunc(expected, func(other receipt.State) bool { return other.Equal(state) }) {
+				n.t.Errorf("issuer %d has the unexpected entry %+v", m.id, state)
+			}
+		})
+		if counts := m.live.CountRecords(); knownCount != len(expected) || counts.RegistryEntries != knownCount || counts.ParkedSteps > 0 {
+			n.t.Errorf("issuer %d knows %d of %d states, and has %+v", m.id, knownCount, len(expected), counts)
+		}
+	}
+}
+
 // TestHandoverInRandomSchedules upgrades ledgers of every earlier rules version one after another, with orders open in every phase.
 func TestHandoverInRandomSchedules(t *testing.T) {
 	counts := map[string]int{}
@@ -258,6 +274,7 @@ func TestHandoverInRandomSchedules(t *testing.T) {
 			n.runSteps(100)
 			n.drainChannels(2 * orderLifetime)
 			n.checkAtRest()
+			n.checkRegistries()
 			for _, state := range n.listStates() {
 				destination := (state.Controller + 1) % ledgerCount
 				order := receipt.Order{Header: receipt.OrderHeader{Destination: destination}, Items: []receipt.Item{receipt.NewTransfer(&state, state.Owner)}}
@@ -269,6 +286,7 @@ func TestHandoverInRandomSchedules(t *testing.T) {
 			}
 			n.drainChannels(2 * orderLifetime)
 			n.checkAtRest()
+			n.checkRegistries()
 		})
 	}
 	t.Log(counts)

@@ -54,6 +54,7 @@ func (l *Ledger) finishUpgrade() {
 	for _, setting := range []byte{settingInformedPeers, settingPendingSweep, settingVersion1PeersUntil, settingEarlierSeals, settingReturnCounts, settingCopyHeights} {
 		l.settings.Delete([]byte{setting})
 	}
+	l.settings.Delete([]byte{settingReportedSlots}) // An issuer may need a second report.
 	l.settings.Put([]byte{settingRulesVersion}, []byte{UpgradeRulesVersion})
 }
 

@@ -22,7 +22,7 @@ import (
 // earlierTables is empty in a ledger that was created with later rules.
 type earlierTables struct {
 	digests *table.Table // unconsumed state, transit or returned digest
-	// preimages maps such a digest to its producer, its holder, and a length-prefixed form and state. Only a retirement reads it.
+	// preimages maps such a digest to its producer, its holder, and a length-prefixed form and state.
 	preimages *table.Table
 	// preparedSettles maps an order ID to its destination, whether its transit digests are in digests, and its preparedOutputs.
 	preparedSettles *table.Table
@@ -95,8 +95,8 @@ func (r *Rules) applyEarlierStep(s *step) bool {
 	}
 	preimages := codec.NewReader(s.preimages)
 	for _, digest := range s.produced {
-		var value []byte
-		if preimages.Len() > 0 { // A step that rules versions 0 to 2 have parked has none.
+		value, _ := r.preimages.Get(digest[:])
+		if preimages.Len() > 0 { // A step that rules versions 0 to 2 have parked has none, but a StateReport may have supplied it.
 			value = preimages.ReadBytes()
 		}
 		r.registerDigest(digest, value)

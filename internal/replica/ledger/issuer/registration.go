@@ -118,7 +118,7 @@ func (r *Rules) confirmFastOutputs(reserved *reservation, input *reservedInput) 
 	}
 	transit := r.computeTransit(reserved, input)
 	for offset := 0; offset < len(input.outputs); {
-		offset, _ = r.entry.state.DecodeAt(input.outputs, offset) // This ledger has encoded it.
+		offset, _ = r.entry.state.DecodeAt(input.outputs, offset)                                                       // This ledger has encoded it.
 		r.notifyHolder(reserved.destination, message.KindConfirm, &reserved.orderID, &r.entry.state.ID, &transit, true) // The next default order waits for it.
 	}
 }

@@ -41,28 +41,68 @@ func (r *Rules) HandleStateReport(report *block.Message) {
 		if err != nil {
 			return
 		}
-		if encoded := report.Payload[start:offset]; reported.Controller == report.Author && !r.hasEntry(&reported.ID) && r.maybeDeleteDigestOf(encoded) {
+		if reported.Controller != report.Author {
+			continue
+		}
+		encoded, digest := report.Payload[start:offset], reported.Digest()
+		if !r.hasEntry(&reported.ID) && r.maybeDeleteDigestOf(encoded) {
 			r.putEntry(entryResting, encoded)
+		} else if r.isPending(digest) { // The step that produces it may have been parked without a preimage.
+			r.preimages.Put(digest[:], (&digestPreimage{report.Author, report.Author, formState, reported}).encode())
 		}
 	}
 	r.SendMessage(report.Author, &message.Message{Kind: message.KindStateQuery}, false)
 }
 
-// DeleteOwnDigests deletes the digests of the receipts that rest at this ledger, whose records stand for their entries.
-// It starts after an upgrade, and handles each state.TimerDigestCleanup until it has covered all receipts.
-func (r *Rules) DeleteOwnDigests() {
+// CleanUpDigests replaces the digests whose states this issuer has. It starts
+// after an upgrade, and handles each state.TimerDigestCleanup until it has covered them all.
+func (r *Rules) CleanUpDigests() {
+	if r.digests.Len() == 0 || r.deleteOwnDigests() && r.convertPreimages() {
+		r.PutSetting(state.SettingDigestCleanup, nil)
+		r.maybeQueryStates()
+	} else {
+		r.DeferWork(state.TimerDigestCleanup, nil)
+	}
+	r.retryReadySteps()
+}
+
+// deleteOwnDigests covers the next receipts that rest at this ledger, whose records stand for their entries.
+func (r *Rules) deleteOwnDigests() (isDone bool) {
 	start := r.GetCounter(state.SettingDigestCleanup, 0)
-	isLastRange := r.digests.Len() == 0 || r.Receipts.Heads.ScanRange(start, start+slotsPerCleanup, func(key, head []byte) {
+	r.PutCounter(state.SettingDigestCleanup, 0, start+slotsPerCleanup)
+	return r.Receipts.Heads.ScanRange(start, start+slotsPerCleanup, func(key, head []byte) {
 		if r.DecodeRecord(key, head, &r.record); r.isOwnEntry(&r.record) {
 			r.maybeDeleteDigestOf(r.record.EncodedState)
 		}
 	})
-	if isLastRange {
-		r.PutSetting(state.SettingDigestCleanup, nil)
+}
+
+// convertPreimages makes entries of the next states that rules version 3 has kept.
+func (r *Rules) convertPreimages() (isDone bool) {
+	var converted []receipt.Digest
+	state.ScanAll(r.preimages, func(key, value []byte) bool {
+		known := decodePreimage(value)
+		if known.form == formState && known.holder != r.ID && state.HasKey(r.digests, key) && !r.hasEntry(&known.state.ID) {
+			converted = append(converted, receipt.Digest(key))
+		}
+		return len(converted) < slotsPerCleanup
+	})
+	for _, digest := range converted {
+		value, _ := r.preimages.Get(digest[:])
+		r.registerDigest(digest, value)
+	}
+	return len(converted) < slotsPerCleanup
+}
+
+// maybeQueryStates starts the reports again, because under rules version 3 one could precede the step that registered its state.
+func (r *Rules) maybeQueryStates() {
+	_, areAllLocated := r.digests.Scan(0, func(key, _ []byte) bool { return state.HasKey(r.preimages, key) })
+	if areAllLocated && r.parkedSteps.Len() == 0 {
 		return
 	}
-	r.PutCounter(state.SettingDigestCleanup, 0, start+slotsPerCleanup)
-	r.DeferWork(state.TimerDigestCleanup, nil)
+	for holder := range r.Known.Subtract(label.NewSet(r.ID)).All() {
+		r.SendMessage(holder, &message.Message{Kind: message.KindStateQuery}, false)
+	}
 }
 
 // isOwnEntry reports whether holder stands for a resting entry.
