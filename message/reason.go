@@ -42,9 +42,6 @@ const (
 	reasonCount
 )
 
-// LastReason is the highest Reason that this version can decode.
-const LastReason = reasonCount - 1
-
 // version1ReasonCount ends the reasons of execution rules version 1.
 const version1ReasonCount = ReasonLabelsTooLarge + 1
 

@@ -195,7 +195,7 @@ report_step "$(wc -l <actual-orders.jsonl) idempotency keys return their orders;
 # The issuers need the state of each receipt that the earlier release has left at this ledger.
 "$new_binary" devnet up --detach
 for replica in 0 1 2 3; do stop_process KILL "$(get_replica_field $late_ledger $replica pid)"; done
-"$new_binary" ledger retire $late_ledger --reason Test --yes >&3
+check_json '.unlocated == null' "$new_binary" ledger retire $late_ledger --reason Test --yes
 "$new_binary" reconcile
 report_step "retired ledger $late_ledger without a loss"
 

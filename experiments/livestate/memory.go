@@ -1,12 +1,14 @@
 package main
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"errors"
 	"io"
 	"os"
 	"path/filepath"
 
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 )
 
@@ -33,10 +35,16 @@ func (m *memoryBackend) restoreSnapshot() error {
 		return err
 	}
 	defer file.Close()
+	root, err := os.ReadFile(m.snapshotPath + rootSuffix)
+	if err != nil {
+		return err
+	}
 	restorer, chunk := m.store.NewRestorer(), make([]byte, table.ChunkSize)
 	defer restorer.Abort()
+	restorer.Files = []storagetypes.DataFile{incrementFile{}}
+	input := io.MultiReader(bytes.NewReader(root), file)
 	for {
-		size, err := file.Read(chunk)
+		size, err := input.Read(chunk)
 		if errors.Is(err, io.EOF) {
 			return errors.Join(restorer.Finish(), m.store.Install(restorer))
 		}
@@ -66,9 +74,28 @@ func (m *memoryBackend) saveAndClose() error {
 	if err != nil {
 		return err
 	}
-	err = m.store.Snapshot().WriteChunks(func(chunk []byte) error {
-		_, err := file.Write(chunk)
-		return err
+	root, _, err := m.store.Checkpoint().WriteFiles(func(storagetypes.FileAccess) (storagetypes.DataFileWriter, error) {
+		return incrementFile{file: file}, nil
 	})
-	return errors.Join(err, file.Sync(), file.Close())
+	return errors.Join(err, os.WriteFile(m.snapshotPath+rootSuffix, root, 0o600))
 }
+
+const rootSuffix = ".root"
+
+// incrementFile is the only data file of a first checkpoint.
+type incrementFile struct {
+	storagetypes.DataFile
+	file *os.File
+}
+
+func (f incrementFile) AppendChunk(chunk []byte) error {
+	_, err := f.file.Write(chunk)
+	return err
+}
+
+func (f incrementFile) Commit() (storagetypes.DataFile, error) { return f, f.file.Sync() }
+func (f incrementFile) Close() error                           { return f.file.Close() }
+func (incrementFile) Description() *storagetypes.FileDescription {
+	return new(storagetypes.FileDescription)
+}
+func (incrementFile) Release() {}

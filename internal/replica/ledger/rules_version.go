@@ -23,9 +23,6 @@ func CheckRulesVersion(version uint8) error {
 	return nil
 }
 
-// CheckStoredRulesVersion is CheckRulesVersion for the tables.
-func (l *Ledger) CheckStoredRulesVersion() error { return CheckRulesVersion(l.RulesVersion()) }
-
 // maybeRaiseRulesVersion also completes an upgrade that the frozen rules have executed.
 func (l *Ledger) maybeRaiseRulesVersion(version uint8) {
 	context := l.context

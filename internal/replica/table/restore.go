@@ -25,7 +25,7 @@ type frameDecoder interface {
 	finishDecoding() error
 }
 
-// Restorer builds a store's contents from a Checkpoint or a Snapshot. It does not affect
+// Restorer builds a store's contents from a Checkpoint or a snapshot of format version 1. It does not affect
 // the store until Install, so it may run on another goroutine. Its errors are
 // sticky. The caller must call Store.Install or Abort.
 type Restorer struct {
@@ -149,7 +149,7 @@ func (r *Restorer) Abort() {
 }
 
 // Install replaces the store's contents by those of restorer, whose Finish must have succeeded. No
-// transaction may be open, and no Checkpoint may be in WriteFiles. Open snapshots stay valid.
+// transaction may be open, and no Checkpoint may be in WriteFiles.
 func (s *Store) Install(restorer *Restorer) error {
 	s.requireTransaction("Install", false)
 	if err := restorer.checkState("Install", true); err != nil {

@@ -24,7 +24,7 @@ type Options struct {
 }
 
 // Store is a set of tables that change in one transaction. It is not
-// safe for concurrent use; a Checkpoint, Snapshot or Restorer may run on another goroutine.
+// safe for concurrent use; a Checkpoint or Restorer may run on another goroutine.
 type Store struct {
 	tables     []*Table
 	options    Options
@@ -126,8 +126,7 @@ func (s *Store) SizeBytes() int64 {
 	return size
 }
 
-// Close empties the store. Its memory outside the Go heap is freed once every
-// Snapshot is released. No Checkpoint may be in WriteFiles.
+// Close empties the store. No Checkpoint may be in WriteFiles.
 func (s *Store) Close() {
 	s.undo.discardEntries()
 	s.replaceContents(s.makeEmptyContents(), newFileSet(), 0)

@@ -7,7 +7,12 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 )
 
-// version1Decoder reads the frames of a Snapshot.
+// Format version 1 identifies a table by its position in Options.Version1Names. Its
+// snapshot is one stream: the header, all pages in the header's order, and then the
+// spilled records in key order.
+const formatVersion1 = 1
+
+// version1Decoder reads the frames of such a snapshot.
 type version1Decoder struct {
 	*Restorer
 	incompleteSlabs       []incompleteSlab

@@ -2,6 +2,7 @@ package table
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 )
@@ -48,4 +49,18 @@ func (s *Store) appendWritePrefix(layout *schema, operation byte) []byte {
 func (s *Store) flushWrites() {
 	_, _ = s.writeHash.Write(s.writeBuffer) // never fails
 	s.writeBuffer = s.writeBuffer[:0]
+}
+
+// BeginVersion1 is Begin for a transaction with the write digest of format version 1.
+func (s *Store) BeginVersion1() {
+	s.Begin()
+	s.hasVersion1Digest = true
+}
+
+// findVersion1ID returns what identifies a table in such a digest.
+func (s *Store) findVersion1ID(layout *schema) uint32 {
+	if index := slices.Index(s.options.Version1Names, layout.name); index >= 0 {
+		return uint32(index)
+	}
+	return layout.nameHash | 1<<31
 }

@@ -13,12 +13,11 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 )
 
-// runWorkload returns every value read, and a snapshot taken halfway.
+// runWorkload returns every value read, and the final spilled records.
 func runWorkload(t *testing.T, spilled table.Overflow) (output []byte) {
 	store := table.NewStore(table.Options{Overflow: spilled})
 	defer store.Close()
 	records, random := store.NewBlobTable("records", 8).SpillAbove(1024), rand.New(rand.NewPCG(1, 1))
-	var snapshot *table.Snapshot
 	for step := range 4000 {
 		key := binary.BigEndian.AppendUint64(nil, random.Uint64N(700))
 		value, _ := records.Get(key)
@@ -32,19 +31,11 @@ func runWorkload(t *testing.T, spilled table.Overflow) (output []byte) {
 		if err := store.Commit(); err != nil {
 			t.Fatal(err)
 		}
-		if step == 2000 {
-			snapshot = store.Snapshot()
-		}
 	}
-	restorer := store.NewRestorer()
-	err := snapshot.WriteChunks(restorer.AddChunk)
-	err = errors.Join(err, restorer.Finish(), store.Install(restorer), store.Snapshot().WriteChunks(func(chunk []byte) error {
-		output = append(output, chunk...)
-		return nil
-	}))
-	if err != nil {
-		t.Fatal(err)
-	}
+	records.ScanSpilled(nil, func(key, value []byte) bool {
+		output = append(append(output, key...), value...)
+		return true
+	})
 	return output
 }
 
@@ -56,7 +47,7 @@ func TestMatchesMemoryOverflowAndStartsEmpty(t *testing.T) {
 			t.Fatalf("New returned %v and Stat %v, expected no directory before the first write", err, statErr)
 		}
 		if !bytes.Equal(runWorkload(t, database), expected) {
-			t.Fatal("reads or snapshots differ from those with the in-memory overflow")
+			t.Fatal("reads or scans differ from those with the in-memory overflow")
 		}
 		if info, err := os.Stat(path); err != nil {
 			t.Fatalf("the workload spilled nothing: %v", err)
@@ -66,5 +57,28 @@ func TestMatchesMemoryOverflowAndStartsEmpty(t *testing.T) {
 		if err := database.Close(); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestViewIgnoresLaterWrites(t *testing.T) {
+	database, err := overflow.New(filepath.Join(t.TempDir(), "overflow"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer database.Close()
+	err = database.Apply([][]byte{{1}, {2}}, [][]byte{{10}, {20}})
+	scanEarlier, releaseEarlier := database.NewView()
+	defer releaseEarlier()
+	err = errors.Join(err, database.DeleteRange([]byte{0}, []byte{2}), database.Apply([][]byte{{2}}, [][]byte{{21}}))
+	scanLater, releaseLater := database.NewView()
+	defer releaseLater()
+	var actual []byte
+	visit := func(key, value []byte) bool {
+		actual = append(append(actual, key...), value...)
+		return true
+	}
+	err = errors.Join(err, scanEarlier([]byte{0}, []byte{3}, visit), scanLater([]byte{0}, []byte{3}, visit))
+	if expected := []byte{1, 10, 2, 20, 2, 21}; err != nil || !bytes.Equal(actual, expected) {
+		t.Errorf("the two views have %v with error %v, expected %v", actual, err, expected)
 	}
 }

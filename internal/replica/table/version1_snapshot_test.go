@@ -9,27 +9,10 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
 
-// Format version 1 identifies a table by its position in Options.Version1Names. Its
-// snapshot is one stream: the header, all pages in the header's order, and then the
-// spilled records in key order.
-const formatVersion1 = 1
+// This file has the writer of release b3ceb6e. It makes the input of the reader's tests, and shows the position of every record.
 
 // ErrSnapshotReleased is returned when a Snapshot is used after its release.
 var ErrSnapshotReleased = errors.New("snapshot is already released")
-
-// BeginVersion1 is Begin for a transaction with the write digest of format version 1.
-func (s *Store) BeginVersion1() {
-	s.Begin()
-	s.hasVersion1Digest = true
-}
-
-// findVersion1ID returns what identifies a table in such a digest.
-func (s *Store) findVersion1ID(layout *schema) uint32 {
-	if index := slices.Index(s.options.Version1Names, layout.name); index >= 0 {
-		return uint32(index)
-	}
-	return layout.nameHash | 1<<31
-}
 
 // listVersion1Tables returns the tables that format version 1 knows, followed by any others that have records.
 func (s *Store) listVersion1Tables() []*Table {
