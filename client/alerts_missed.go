@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/clients/listing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -40,14 +41,24 @@ type alertHoldings struct {
 	views []*message.ReceiptView
 	// answerHeights has, by exporter, the end of each missed dispute.
 	answerHeights map[label.LedgerID]uint64
-	// arrivalHeights has, by receipt key, the arrivals after the first of answerHeights.
-	arrivalHeights map[receipt.ID]uint64
+	// arrivalHeights has the arrivals after the first of answerHeights.
+	arrivalHeights map[receiptCopy]uint64
+}
+
+// receiptCopy tells a receipt from a forgery under its ID. A slot key cannot, because events have none.
+type receiptCopy struct {
+	id      receipt.ID
+	variant receipt.Variant
+}
+
+func identifyCopy(view *message.ReceiptView) receiptCopy {
+	return receiptCopy{view.State.ID, listing.ComputeVariant(&view.State)}
 }
 
 // selectEarlierDisputes returns those of missed that disputed view while the owner held it, and no longer do.
 func (h *alertHoldings) selectEarlierDisputes(view *message.ReceiptView, missed label.Set) (exporters label.Set) {
 	for exporter := range missed.Intersect(view.Label.Ledgers()).Subtract(view.Label.DisputedBy).All() {
-		if h.arrivalHeights[view.ComputeKey()] <= h.answerHeights[exporter] {
+		if h.arrivalHeights[identifyCopy(view)] <= h.answerHeights[exporter] {
 			exporters.Add(exporter)
 		}
 	}
@@ -62,13 +73,13 @@ func (h *alertHoldings) readArrivals(ctx context.Context, c *Client, owner Owner
 	}
 	readContext, cancel := context.WithTimeout(ctx, feedTimeout)
 	defer cancel()
-	h.arrivalHeights = map[receipt.ID]uint64{}
+	h.arrivalHeights = map[receiptCopy]uint64{}
 	for height := slices.Min(slices.Collect(maps.Values(h.answerHeights))); ; {
 		page, err := c.readLedgerFeed(readContext, owner, ledger, height)
 		for _, event := range page.Events {
 			for index := range event.Details.Receipts {
 				if event.Details.Kind != message.EventDisputeNotice {
-					h.arrivalHeights[event.Details.Receipts[index].ComputeKey()] = event.Height
+					h.arrivalHeights[identifyCopy(&event.Details.Receipts[index])] = event.Height
 				}
 			}
 		}

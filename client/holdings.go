@@ -111,7 +111,7 @@ func (s holdingsSource) ScanRange(ctx context.Context, ledger label.LedgerID, mi
 	if err != nil {
 		return false, err
 	}
-	views, err := s.ReadClaims(ctx, ledger, ids...)
+	views, err := listing.ReadKeys(ctx, s, ledger, ids)
 	for index := range views {
 		visit(&views[index])
 	}

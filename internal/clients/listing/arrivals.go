@@ -20,9 +20,9 @@ func FindArrivedVersions(ctx context.Context, reader ClaimReader, source, destin
 		state := &states[index]
 		records[index] = heldRecord{HeldVersion{message.ReceiptVersion{ID: state.ID, Version: state.Version}, source}, ComputeVariant(state)}
 	}
-	err = readVersions(ctx, reader, destination, records, func(exported HeldVersion, view *message.ReceiptView) {
-		if hasArrived(exported, view) {
-			arrived = append(arrived, exported)
+	err = readVersions(ctx, reader, destination, records, func(exported heldRecord, view *message.ReceiptView) {
+		if hasArrived(exported.HeldVersion, view) {
+			arrived = append(arrived, exported.HeldVersion)
 		}
 	})
 	return arrived, err

@@ -15,23 +15,37 @@ const unlistedLedgerTimeout = 1500 * time.Millisecond
 
 // change is what happened to one receipt version at its controller.
 type change[T any] struct {
-	// entry is from the scan or from the event that created the version, if it is selected.
-	entry *entry[T]
+	// entries are the selected records, from the scan or from the event that created the version. Only a forgery makes them several.
+	entries []changedEntry[T]
 	// consumers holds the ledgers that claim to have consumed the version.
 	consumers label.Set
 	// destinations holds the ledger that the controller exported it to, if any.
 	destinations label.Set
-	// isCurrent reports that the controller still had the version at the end.
+}
+
+type changedEntry[T any] struct {
+	entry[T]
+	// isCurrent reports that the controller still had the record at the end.
 	isCurrent bool
 }
 
 // isConsumed ignores a settlement by any ledger but the controller or the destination, which is invented.
-func (c *change[T]) isConsumed() bool {
-	return c.consumers.Contains(c.entry.Controller) || c.consumers.Intersects(c.destinations)
+func (c *change[T]) isConsumed(controller label.LedgerID) bool {
+	return c.consumers.Contains(controller) || c.consumers.Intersects(c.destinations)
 }
 
-func (c *change[T]) setEntry(selected entry[T]) {
-	c.entry = &selected
+// removeEntry returns the entry that record had, or the zero value.
+func (c *change[T]) removeEntry(record heldRecord) (removed changedEntry[T]) {
+	if index := slices.IndexFunc(c.entries, func(candidate changedEntry[T]) bool { return candidate.heldRecord == record }); index >= 0 {
+		removed = c.entries[index]
+		c.entries = slices.Delete(c.entries, index, index+1)
+	}
+	return removed
+}
+
+func (c *change[T]) setEntry(selected entry[T], isCurrent bool) {
+	c.removeEntry(selected.heldRecord)
+	c.entries = append(c.entries, changedEntry[T]{selected, isCurrent})
 	if selected.isExported {
 		c.destinations.Add(selected.destination)
 	}
@@ -59,8 +73,8 @@ func (l *listing[T]) findSettledExports(ctx context.Context) {
 	}
 	var mutex sync.Mutex
 	queryDestination := func(ctx context.Context, destination label.LedgerID) error {
-		return readVersions(ctx, l.source, destination, exports[destination], func(exported HeldVersion, view *message.ReceiptView) {
-			if hasArrived(exported, view) {
+		return readVersions(ctx, l.source, destination, exports[destination], func(exported heldRecord, view *message.ReceiptView) {
+			if hasArrived(exported.HeldVersion, view) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				l.scans[exported.Controller].getChange(exported.ReceiptVersion).consumers.Add(destination)
@@ -104,7 +118,7 @@ func (s *ledgerScan[T]) recordEvent(height uint64, event *message.Event) {
 		}
 		for index := range event.Receipts {
 			if created, isSelected := s.selectEntry(&event.Receipts[index]); isSelected {
-				s.getChange(created.ReceiptVersion).setEntry(created)
+				s.getChange(created.ReceiptVersion).setEntry(created, false)
 			}
 		}
 	default:
@@ -128,27 +142,26 @@ func (s *ledgerScan[T]) applyChanges(ctx context.Context) error {
 		s.pages[index] = slices.DeleteFunc(page, func(scanned entry[T]) bool {
 			changed := s.changes[scanned.ReceiptVersion]
 			if changed != nil {
-				changed.setEntry(scanned)
+				changed.setEntry(scanned, false)
 			}
 			return changed != nil
 		})
 	}
 	var unconsumed []heldRecord
 	for _, changed := range s.changes {
-		if changed.entry != nil && !changed.isConsumed() {
-			unconsumed = append(unconsumed, changed.entry.heldRecord)
+		for _, candidate := range changed.entries {
+			if candidate.hasSlot || len(changed.entries) > 1 || !changed.isConsumed(s.ledger) {
+				unconsumed = append(unconsumed, candidate.heldRecord)
+			}
 		}
 	}
-	return readVersions(ctx, s.source, s.ledger, unconsumed, func(held HeldVersion, view *message.ReceiptView) {
+	return readVersions(ctx, s.source, s.ledger, unconsumed, func(held heldRecord, view *message.ReceiptView) {
 		changed := s.changes[held.ReceiptVersion]
-		changed.isCurrent = view.Status.IsLive() && GetVersion(view) == held.ReceiptVersion
-		if !changed.isCurrent {
-			return
-		}
-		if current, isSelected := s.selectEntry(view); isSelected {
-			changed.setEntry(current)
-		} else {
-			changed.entry = nil
+		previous := changed.removeEntry(held)
+		if !view.Status.IsLive() || GetVersion(view) != held.ReceiptVersion {
+			changed.setEntry(previous.entry, false)
+		} else if current, isSelected := s.selectEntry(view); isSelected {
+			changed.setEntry(current, true)
 		}
 	})
 }
@@ -157,8 +170,11 @@ func (s *ledgerScan[T]) applyChanges(ctx context.Context) error {
 // holds the ledgers all of whose settlements are known.
 func (s *ledgerScan[T]) listChangedEntries(complete label.Set) (entries []entry[T]) {
 	for _, changed := range s.changes {
-		if changed.entry != nil && !changed.isConsumed() && (changed.isCurrent || changed.destinations.IsSubsetOf(complete)) {
-			entries = append(entries, *changed.entry)
+		for _, candidate := range changed.entries {
+			isBesideConsumed := candidate.hasSlot && candidate.isCurrent && !candidate.isExported
+			if isBesideConsumed || !changed.isConsumed(s.ledger) && (candidate.isCurrent || changed.destinations.IsSubsetOf(complete)) {
+				entries = append(entries, candidate.entry)
+			}
 		}
 	}
 	return entries

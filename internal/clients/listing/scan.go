@@ -30,7 +30,9 @@ const (
 // entry is one selected receipt version at its controller.
 type entry[T any] struct {
 	heldRecord
-	isExported  bool
+	isExported bool
+	// hasSlot means that the controller has other records under the ID, which an event cannot tell from this one.
+	hasSlot     bool
 	destination label.LedgerID
 	value       T
 }
@@ -59,7 +61,7 @@ func (s *ledgerScan[T]) selectEntry(view *message.ReceiptView) (selected entry[T
 		return selected, false
 	}
 	value, isSelected := s.source.SelectReceipt(s.ledger, view)
-	return entry[T]{heldRecord{HeldVersion{GetVersion(view), s.ledger}, ComputeVariant(&view.State)}, view.Status == message.StatusOutgoing, view.MovedTo, value}, isSelected
+	return entry[T]{heldRecord{HeldVersion{GetVersion(view), s.ledger}, ComputeVariant(&view.State)}, view.Status == message.StatusOutgoing, view.Slot != receipt.NoSlot, view.MovedTo, value}, isSelected
 }
 
 func (s *ledgerScan[T]) scanTable(ctx context.Context) (err error) {
@@ -118,7 +120,7 @@ func (s *ledgerScan[T]) scanRange(ctx context.Context, rangeIndex uint32) (page 
 }
 
 // readVersions visits the view that ledger now has of the ID and variant of each of versions.
-func readVersions(ctx context.Context, source ClaimReader, ledger label.LedgerID, versions []heldRecord, visit func(HeldVersion, *message.ReceiptView)) error {
+func readVersions(ctx context.Context, source ClaimReader, ledger label.LedgerID, versions []heldRecord, visit func(heldRecord, *message.ReceiptView)) error {
 	for chunkSize := minReadChunkSize; len(versions) > 0; {
 		chunk, startedAt := versions[:min(chunkSize, len(versions))], time.Now()
 		versions = versions[len(chunk):]
@@ -139,7 +141,7 @@ func readVersions(ctx context.Context, source ClaimReader, ledger label.LedgerID
 			chunkSize = min(chunkSize*readChunkGrowth, maxReadChunkSize)
 		}
 		for index := range views {
-			visit(chunk[index].HeldVersion, &views[index])
+			visit(chunk[index], &views[index])
 		}
 	}
 	return nil

@@ -23,7 +23,7 @@ func (slowClaimReader) ReadClaims(ctx context.Context, _ label.LedgerID, ids ...
 func TestManyVersionsAreReadOverSlowLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		versions, visitCount := make([]heldRecord, 10_000), 0
-		err := readVersions(t.Context(), slowClaimReader{}, 0, versions, func(HeldVersion, *message.ReceiptView) { visitCount++ })
+		err := readVersions(t.Context(), slowClaimReader{}, 0, versions, func(heldRecord, *message.ReceiptView) { visitCount++ })
 		if err != nil || visitCount != len(versions) {
 			t.Fatalf("visited %d versions with error %v, expected %d", visitCount, err, len(versions))
 		}

@@ -56,6 +56,27 @@ func ReadVariant(ctx context.Context, source ClaimReader, ledger label.LedgerID,
 	return views[0], err
 }
 
+// ReadKeys returns the records that have keys in the table of ledger. The first record of an ID has that ID
+// as its key, but a read of the ID returns the most credible one, which may have arrived later.
+func ReadKeys(ctx context.Context, source ClaimReader, ledger label.LedgerID, keys []receipt.ID) ([]message.ReceiptView, error) {
+	views, err := source.ReadClaims(ctx, ledger, keys...)
+	if err != nil {
+		return nil, err
+	}
+	var indexes []int
+	var primaryKeys []receipt.ID
+	for index := range views {
+		if slot := views[index].Slot; slot != receipt.NoSlot && slot != receipt.PrimarySlot && !keys[index].IsSlotKey() {
+			indexes, primaryKeys = append(indexes, index), append(primaryKeys, keys[index].ComputeSlotKey(receipt.PrimarySlot))
+		}
+	}
+	primaries, err := source.ReadClaims(ctx, ledger, primaryKeys...)
+	for index := range primaries {
+		views[indexes[index]] = primaries[index]
+	}
+	return views, err
+}
+
 // ComputeSlotKey returns what selects view at its ledger in place of the ID, or zero if that ID has only one record there.
 func ComputeSlotKey(view *message.ReceiptView) receipt.ID {
 	if view.Slot == receipt.NoSlot {

@@ -126,6 +126,30 @@ test("the exposure gives a forgery's slot key", () => {
   assert.deepEqual(receipts.flatMap((row) => (row.slot_key ? [row.quantity] : [])).sort(), ["1000", "2000"]);
 });
 
+test("the holdings and the feed of their owner have both forgeries, beside the real receipts", async () => {
+  /** @type {{receipts: Receipt[]}} */
+  const { receipts: exposed } = profile.runCommand("exposure", LEDGERS_BY_LIE.shared_ids);
+  const forgeries = exposed.filter((row) => row.slot_key);
+  const owner = String(forgeries[0].owner_address);
+  /** @type {{receipts: Receipt[]}} */
+  const { receipts: holdings } = profile.runCommand("holdings", "--owner", owner);
+  const feed = await fetch(`${profile.url}/v1/owners/${owner}/events`, { headers: { Authorization: `Bearer ${profile.token}` } });
+  /** @type {LedgerEvent[]} */
+  const events = (await feed.json()).events;
+  const alerted = events.flatMap((event) => (event.type === "tainted" ? (event.receipts ?? []) : []));
+  for (const { id, slot_key: slotKey, quantity } of forgeries) {
+    const hasForgery = (/** @type {Receipt[]} */ list) => list.some((row) => row.slot_key === slotKey && row.quantity === quantity);
+    assert.deepEqual([quantity, hasForgery(holdings), hasForgery(alerted)], [quantity, true, true]);
+    assert.equal(holdings.filter((row) => row.id === id).length, 2);
+  }
+  for (const quantity of ["1 g", "2 g"]) {
+    await tab.openPage(`holdings/${owner}`);
+    const cell = tab.page.getByRole("cell", { name: quantity, exact: true });
+    await tab.getSection("Receipts").locator("tr", { has: cell }).getByRole("link").click();
+    await expectTaintedReceipt(quantity);
+  }
+});
+
 test("the history of a tainted copy's part leads to that copy, and omits the real one's sales", async () => {
   await openExposedReceipt("3 g");
   const history = tab.getSection("History");
