@@ -229,7 +229,14 @@ func (c *Client) readLedgerFeed(ctx context.Context, owner Owner, ledger label.L
 			errCursorAhead, seenHeight, ledger, height)
 	}
 	// An empty range is queried too, so that a denied reader always gets an error.
-	return c.readFeedRange(ctx, owner, ledger, seenHeight, height)
+	page, err := c.readFeedRange(ctx, owner, ledger, seenHeight, height)
+	if err != nil {
+		return page, err
+	}
+	for _, redeemed := range listIncompleteRedemptions(page.Events) {
+		redeemed.State.Owner = owner.PublicKey // That much is known if the rest is pruned.
+	}
+	return page, c.completeRedemptions(ctx, ledger, page.Events)
 }
 
 // readFeedRange returns the first page of owner's events after seenHeight, up to and including height.

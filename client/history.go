@@ -131,6 +131,7 @@ func (c *Client) GetHistory(ctx context.Context, ledger label.LedgerID, id recei
 	if !history.Retired.IsEmpty() || len(findDoubleSpends(history.Events)) > 0 {
 		history.Events = removeOtherCopies(history.Events, ledger, id, history.Retired)
 	}
+	copyRedeemedStates(listIncompleteRedemptions(history.Events), history.Events)
 	history.Events = history.Events[max(len(history.Events)-MaxHistoryEvents, 0):]
 	return history, err
 }

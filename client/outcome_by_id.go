@@ -53,6 +53,7 @@ func (c *Client) resolveRequest(ctx context.Context, id receipt.OrderID, getOutc
 		if response.err == nil {
 			cancelSearch()
 			outcome, err := getOutcome(response.value)
+			c.completeRedeemedOutcome(ctx, &outcome)
 			if errors.Is(err, ErrLedgerRetired) {
 				err = fmt.Errorf("%w; %s", err, retiredOrderAdvice)
 			}

@@ -67,6 +67,9 @@ func (c *Client) ParseTrustedOutcome(request *Request, encoded []byte) (Outcome,
 	if status&fastOutcomeFlag != 0 {
 		outcome.DependsOn = listLabelLedgers(outcome.Receipts)
 	}
+	if event.Kind == message.EventRedeemed && len(outcome.Receipts) == 1 && len(request.InputStates) == 1 {
+		outcome.Receipts[0].State = request.InputStates[0] // The event of an earlier release lacks it.
+	}
 	if event.Kind == message.EventRegistered {
 		outcome.Receipts = c.newOperation(context.Background(), request, nil).listStrandedOutputs()
 	}

@@ -23,7 +23,7 @@ type tradeProofFile struct {
 	SignedOrder json.RawMessage `json:"signed_order"`
 }
 
-// ProvenTrade is an order that all its owners signed, and that its destination settled in
+// ProvenTrade is an order or a redemption that all its owners signed, and that its destination settled in
 // the block at Height and Time. The outputs may have moved or been tainted since.
 type ProvenTrade struct {
 	// Request has the order, its InputStates and its Signatures.
@@ -33,19 +33,23 @@ type ProvenTrade struct {
 	Time    receipt.Timestamp
 }
 
-// EncodeTradeProof returns the file that proves a Saved order to VerifyTradeProof.
+// EncodeTradeProof returns the file that proves a Saved order or redemption to VerifyTradeProof.
 // request must have its InputStates and
 // all signatures. It sends nothing, and does not verify the signatures again.
 func (c *Client) EncodeTradeProof(request *Request, outcome *Outcome) ([]byte, error) {
-	if request.Kind != message.RequestOrder || outcome.Status != Saved || outcome.OrderID != request.ID {
-		return nil, fmt.Errorf("%w: request %v has kind %v and outcome %v is %v, expected one order that is SAVED",
-			ErrInvalidRequest, request.ID, request.Kind, outcome.OrderID, outcome.Status)
+	if outcome.OrderID != request.ID {
+		return nil, fmt.Errorf("%w: the outcome is of %v, expected %v", ErrInvalidRequest, outcome.OrderID, request.ID)
 	}
-	if !outcome.IsTrade() {
-		return nil, fmt.Errorf("%w: order %v is SAVED, but the certificate of its destination is lost", ErrLedgerRetired, request.ID)
+	if err := outcome.checkProvable(); err != nil {
+		return nil, err
 	}
-	err := request.checkSignersComplete()
-	if err != nil {
+	if request.Kind == message.RequestRedeem {
+		// The certificate stands for the operator's signature, which would not verify once a manifest has replaced that key.
+		redemption := *request
+		redemption.operatorKey = &redemption.Input.Owner
+		request = &redemption
+	}
+	if err := request.checkSignersComplete(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	signedOrder, err := EncodeOrderFile(c.Network(), request)
@@ -53,6 +57,21 @@ func (c *Client) EncodeTradeProof(request *Request, outcome *Outcome) ([]byte, e
 		return nil, err
 	}
 	return encodeFile(tradeProofFile{c.newProofFile(tradeProofFormat, outcome), signedOrder})
+}
+
+// checkProvable returns why o has no proof of a trade, if so.
+func (o *Outcome) checkProvable() error {
+	switch kind := o.Event().Kind; {
+	case o.IsUnknownID:
+		return fmt.Errorf("%w: no ledger has order %v", ErrNotFound, o.OrderID)
+	case o.Status != Saved:
+		return fmt.Errorf("%w: request %v is %v, expected SAVED", ErrInvalidRequest, o.OrderID, o.Status)
+	case kind == message.EventRegistered:
+		return fmt.Errorf("%w: order %v is SAVED, but the certificate of its destination is lost", ErrLedgerRetired, o.OrderID)
+	case kind != message.EventSettled && kind != message.EventRedeemed:
+		return fmt.Errorf("%w: request %v is neither an order nor a redemption; export the proof of its receipt instead", ErrInvalidRequest, o.OrderID)
+	}
+	return nil
 }
 
 func (r *Request) checkSignersComplete() error {
@@ -70,7 +89,7 @@ func (c *Client) ExportTradeProof(ctx context.Context, id receipt.OrderID) ([]by
 	if saved != nil {
 		return saved.encoded, nil
 	}
-	outcome, err := c.GetOutcome(ctx, id)
+	outcome, err := c.GetFastOutcome(ctx, id) // The proof has no certificate of an issuer.
 	if err != nil {
 		return nil, err
 	}
@@ -79,13 +98,11 @@ func (c *Client) ExportTradeProof(ctx context.Context, id receipt.OrderID) ([]by
 
 func (c *Client) fetchTradeProof(ctx context.Context, outcome *Outcome) (encoded []byte, err error) {
 	id, event := outcome.OrderID, outcome.Event()
-	switch {
-	case outcome.IsUnknownID:
-		return nil, fmt.Errorf("%w: no ledger has order %v", ErrNotFound, id)
-	case event.Kind == message.EventRegistered:
-		return nil, fmt.Errorf("%w: order %v is SAVED, but the certificate of its destination is lost", ErrLedgerRetired, id)
-	case event.Kind != message.EventSettled || len(event.Inputs) == 0:
-		return nil, fmt.Errorf("%w: request %v is %v, expected an order that is SAVED", ErrInvalidRequest, id, outcome.Status)
+	if err := outcome.checkProvable(); err != nil {
+		return nil, err
+	}
+	if event.Kind == message.EventRedeemed {
+		return c.fetchRedemptionProof(ctx, outcome)
 	}
 	var sources label.Set
 	exportHeights := map[label.LedgerID]uint64{outcome.certified.Header.Ledger: outcome.certified.Header.Height}
@@ -226,8 +243,12 @@ func (file *tradeProofFile) decodeAndVerify(manifest *proof.Manifest, encoded []
 	if err != nil {
 		return ProvenTrade{}, fmt.Errorf("signed_order: %w", err)
 	}
+	if request.Kind == message.RequestRedeem {
+		output, err := verifyRedemption(request, &event, header.Ledger)
+		return ProvenTrade{request, []message.ReceiptView{output}, header.Height, header.Time}, err
+	}
 	destination := request.Order.Header.Destination
-	if request.Kind != message.RequestOrder || event.Kind != message.EventSettled || event.ID != request.ID || header.Ledger != destination {
+	if event.Kind != message.EventSettled || event.ID != request.ID || header.Ledger != destination {
 		return ProvenTrade{}, fmt.Errorf("event is %v of %v at ledger %d, expected Settled of order %v at ledger %d",
 			event.Kind, event.ID, header.Ledger, request.ID, destination)
 	}

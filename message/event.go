@@ -29,7 +29,7 @@ const (
 	// AlreadyIssued. If no warrant is new, the outcome is EventRejected with
 	// ReasonWarrantIssued instead.
 	EventIssued
-	// EventRedeemed has ID and Receipts: the tombstone.
+	// EventRedeemed has ID and Receipts: the redeemed state, with StatusRedeemed.
 	EventRedeemed
 	// EventReadResult has ID and Receipts.
 	EventReadResult

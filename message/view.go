@@ -42,7 +42,7 @@ func (s Status) IsLive() bool { return s == StatusActive || s == StatusOutgoing 
 type ReceiptView struct {
 	Status Status
 	// State is complete if Status is live. Otherwise it has only the ID and,
-	// unless Status is StatusUnknown, the consumed version.
+	// unless Status is StatusUnknown, the consumed version; but see HasState.
 	State receipt.State
 	// Label, Confirmed and TaintedBy are set only if Status is live.
 	Label     label.Label
@@ -66,12 +66,20 @@ type ReceiptView struct {
 // ComputeKey returns the ID or slot key that selects the record of v in a read or an endorsement.
 func (v *ReceiptView) ComputeKey() receipt.ID { return v.State.ID.ComputeSlotKey(v.Slot) }
 
+// HasState reports whether State is complete. That of a StatusRedeemed view is so in an
+// EventRedeemed, except in the blocks of rules versions 0 to 3.
+func (v *ReceiptView) HasState() bool {
+	return v.Status.IsLive() || v.Status == StatusRedeemed && len(v.State.Backing) > 0
+}
+
 const (
 	viewStatusMask    = 0x0f
 	viewFlagConfirmed = 0x10
 	viewFlagTainted   = 0x20
 	// viewSlotPrefix, Slot and Variant precede a view that has a slot.
 	viewSlotPrefix = 0x40
+	// viewRedeemedState precedes the complete State of a StatusRedeemed view.
+	viewRedeemedState = 0x80 | byte(StatusRedeemed)
 )
 
 func (s Status) hasDestination() bool { return s >= StatusOutgoing && s <= StatusConsumed }
@@ -84,9 +92,12 @@ func (v *ReceiptView) appendFields(buffer, stateAndLabel []byte) []byte {
 	if v.Slot != receipt.NoSlot {
 		buffer = binary.BigEndian.AppendUint32(binary.AppendUvarint(append(buffer, viewSlotPrefix), uint64(v.Slot)), uint32(v.Variant))
 	}
-	if v.Status.IsLive() {
+	switch {
+	case v.Status.IsLive():
 		buffer = v.appendLiveFields(buffer, stateAndLabel)
-	} else {
+	case v.HasState():
+		buffer = v.State.AppendTo(append(buffer, viewRedeemedState))
+	default:
 		buffer = append(append(buffer, byte(v.Status)), v.State.ID[:]...)
 		buffer = binary.AppendUvarint(buffer, v.State.Version)
 	}
@@ -147,6 +158,12 @@ func (v *ReceiptView) decode(reader *codec.Reader) {
 			if v.TaintedBy.IsEmpty() {
 				reader.Failf("tainted_by is present but empty")
 			}
+		}
+	case flags == viewRedeemedState:
+		v.Label = label.Label{}
+		reader.Advance(v.State.DecodeAt(reader.Position()))
+		if !v.HasState() {
+			reader.Failf("the redeemed state has no backing")
 		}
 	case Status(flags) <= StatusRedeemed:
 		v.State, v.Label = receipt.State{}, label.Label{}

@@ -105,7 +105,7 @@ func (r *Rules) HandleRedeem(id receipt.OrderID, input *receipt.Input) {
 	total := r.getIssuerTotal(holder.State.Kind)
 	total.Redeemed.Add(total.Redeemed, new(big.Int).SetUint64(holder.State.Backing.Total()))
 	r.putIssuerTotal(total)
-	redeemed := message.ReceiptView{Status: message.StatusRedeemed, State: receipt.State{ID: holder.State.ID, Version: holder.State.Version}}
+	redeemed := message.ReceiptView{Status: message.StatusRedeemed, State: holder.State}
 	r.CompleteRequest(&message.Event{Kind: message.EventRedeemed, ID: id, Receipts: []message.ReceiptView{redeemed}})
 }
 
