@@ -89,6 +89,11 @@ func NewOrder(network receipt.NetworkID, order receipt.Order, inputStates []rece
 // SignAsOperator adds the signature of the operator of the request's ledger.
 func (r *Request) SignAsOperator(operator Signer) { r.OperatorSignature = operator.Sign(r.ID) }
 
+// HasFastMode reports whether r is an order whose header lets a caller set Fast. That of an earlier release does not.
+func (r *Request) HasFastMode() bool {
+	return r.Kind == message.RequestOrder && r.Order.Header.Mode == receipt.ModeFast && r.Order.Header.NamesIssuers()
+}
+
 // getRoute returns the ledgers that receive r and the ledger that decides it.
 func (r *Request) getRoute() (sources label.Set, decider label.LedgerID) {
 	if r.Kind == message.RequestOrder {

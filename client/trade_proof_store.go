@@ -51,13 +51,18 @@ func (c *Client) FindEncodedOutcome(id receipt.OrderID) []byte {
 	if saved == nil {
 		return nil
 	}
-	return append(appendOutcomeHeader(nil, Saved, message.ReasonNone, saved.file.EpochChain), saved.file.EventProof...)
+	status := Saved
+	if saved.isFast { // The proof does not show that the issuer has registered the order.
+		status |= fastOutcomeFlag
+	}
+	return append(appendOutcomeHeader(nil, status, message.ReasonNone, saved.file.EpochChain), saved.file.EventProof...)
 }
 
 type savedTradeProof struct {
 	path    string
 	encoded []byte
 	file    tradeProofFile
+	isFast  bool
 }
 
 // findSavedTradeProof returns nil unless the profile has a valid proof of order id.
@@ -72,9 +77,7 @@ func (c *Client) findSavedTradeProof(id receipt.OrderID) *savedTradeProof {
 
 // hasSavedProof reports whether the profile shows that the issuers have had the order of request. The proof of a fast order does not.
 func (c *Client) hasSavedProof(request *Request) bool {
-	header := &request.Order.Header
-	mayBeUnregistered := header.Mode == receipt.ModeFast && header.NamesIssuers()
-	return request.Kind == message.RequestOrder && !mayBeUnregistered && c.loadTradeProof(header.Destination, request.ID) != nil
+	return request.Kind == message.RequestOrder && !request.HasFastMode() && c.loadTradeProof(request.Order.Header.Destination, request.ID) != nil
 }
 
 // loadTradeProof is findSavedTradeProof for a known destination.
@@ -88,8 +91,10 @@ func (c *Client) loadTradeProof(destination label.LedgerID, id receipt.OrderID) 
 		return nil
 	}
 	saved := &savedTradeProof{path: path, encoded: encoded}
-	if trade, err := saved.file.decodeAndVerify(c.Manifest(), encoded); err != nil || trade.Request.ID != id {
+	trade, err := saved.file.decodeAndVerify(c.Manifest(), encoded)
+	if err != nil || trade.Request.ID != id {
 		return nil
 	}
+	saved.isFast = trade.Request.HasFastMode()
 	return saved
 }

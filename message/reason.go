@@ -71,9 +71,9 @@ var reasonTexts = [reasonCount]struct{ name, description string }{
 	ReasonIssuerUnresponsive:      {"issuer_unresponsive", "the order needs the confirmation of an issuer that has stopped acknowledging its channel"},
 	ReasonChallengeOpen:           {"challenge_open", "the auditor has another open challenge against that ledger"},
 	ReasonCancelled:               {"cancelled", "a signer of the order or the authority has cancelled it"},
-	ReasonIssuerDeclined:          {"issuer_declined", "an issuer's registry does not have an input at its source, or the input lacks a valid signature"},
-	ReasonSourceUnresponsive:      {"source_unresponsive", "a source that has not exported its inputs has stopped acknowledging its channel"},
-	ReasonEarlierRelease:          {"earlier_release", "the order was signed for an earlier release; create and sign it again"},
+	ReasonIssuerDeclined:          {"issuer_declined", "an input lacks a valid signature, or differs from the registry of its issuer"},
+	ReasonSourceUnresponsive:      {"source_unresponsive", "the order needs the inputs of a source that has stopped acknowledging its channel"},
+	ReasonEarlierRelease:          {"earlier_release", "the order was signed for an earlier release, and has had no effect; enter it again as a new order"},
 }
 
 // String returns the stable identifier of r, such as "input_not_active".

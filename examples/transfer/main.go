@@ -90,7 +90,7 @@ func saveRequest(ctx context.Context, sdk *client.Client, request *client.Reques
 	case outcome.Status == client.Pending:
 		return nil, fmt.Errorf("order %v is pending; submitting the same request again is safe", request.ID)
 	case outcome.IsTrade():
-		// The proof is the buyer's claim if the destination is retired.
+		// The proof documents the trade after the ledgers have pruned it.
 		_, err = sdk.SaveTradeProof(ctx, request, &outcome)
 		return outcome.Receipts, errors.Join(err, sdk.VerifyTaint(ctx, &outcome))
 	default:

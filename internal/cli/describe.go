@@ -60,6 +60,9 @@ func (d *describer) describeStatus(view *message.ReceiptView) string {
 	if !view.Label.DisputedBy.IsEmpty() {
 		status += ", DISPUTED"
 	}
+	if view.Slot != receipt.NoSlot {
+		status += "; its ID has several records there, and this one has the slot key " + view.ComputeKey().String()
+	}
 	return status
 }
 
@@ -89,7 +92,7 @@ func (d *describer) writeReceipt(output io.Writer, view *message.ReceiptView, wa
 	if view.OrderID != (receipt.OrderID{}) {
 		rows = appendRows(rows, "Open order", view.OrderID.String())
 	}
-	if view.Status.IsLive() {
+	if view.HasState() {
 		rows = appendRows(rows, "Kind", state.Kind)
 		rows = appendRows(rows, "Quantity", receipt.FormatQuantity(state.Backing.Total()))
 		rows = appendRows(rows, "Backing", d.describeBacking(state.Backing)...)
@@ -97,6 +100,8 @@ func (d *describer) writeReceipt(output io.Writer, view *message.ReceiptView, wa
 		if _, hasName := d.keyNames[state.Owner]; hasName {
 			rows = appendRows(rows, "", state.Owner.Address().String())
 		}
+	}
+	if view.Status.IsLive() {
 		rows = appendRows(rows, "Controller", d.manifest.DescribeLedger(state.Controller))
 		rows = appendRows(rows, "Label", display.DescribeLedgers(d.manifest, view.Label.Ledgers()))
 		for _, edge := range view.Label.Edges() {

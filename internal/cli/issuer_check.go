@@ -34,10 +34,7 @@ func (s *session) startIssuerCheck(ctx context.Context, request *client.Request)
 }
 
 func (s *session) warnOfUnreadyIssuers(ctx context.Context, request *client.Request) {
-	var issuers label.Set
-	for index := range request.InputStates {
-		issuers = issuers.Union(request.InputStates[index].Backing.Issuers())
-	}
+	issuers := request.Order.Header.Issuers
 	isReady, _ := incident.CallLedgers(issuers, func(issuer label.LedgerID) (bool, error) {
 		ledger := health.Ledger{Replicas: health.CollectReplicas(ctx, s.client, issuer)}
 		return ledger.CountReadyReplicas() >= proof.QuorumSize, nil
@@ -45,7 +42,7 @@ func (s *session) warnOfUnreadyIssuers(ctx context.Context, request *client.Requ
 	for issuer := range issuers.All() {
 		if !isReady[issuer] && ctx.Err() == nil {
 			s.env.printProgress("Warning: the issuer %s is not ready. An order that needs its confirmation keeps its inputs "+
-				"OUTGOING until the issuer is back or the deadline passes.", s.client.Manifest().DescribeLedger(issuer))
+				"OUTGOING until the issuer is back, the deadline passes, or you run: tessera order cancel %v", s.client.Manifest().DescribeLedger(issuer), request.ID)
 		}
 	}
 }

@@ -68,10 +68,23 @@ func addOrderTermsFlags(command *cobra.Command, terms *wallet.OrderTerms) {
 	addTermsFlags(command, &terms.Terms)
 	addLedgerNameFlag(command, &terms.FromLedger, "from-ledger", "controller of all inputs (default: search)")
 	flags := command.Flags()
-	flags.BoolVar(&terms.Confirmed, "confirmed", false, "settle only after the issuers have confirmed every input")
+	flags.BoolVar(&terms.Confirmed, "confirmed", false, "wait for the issuers, which is the default except for 'split --by-issuer'")
 	flags.BoolVar(&terms.AllowTainted, "allow-tainted", false, "accept tainted and disputed inputs")
 	addListFlag(command, &terms.Trust, "trust", "refuse the order if a label or the destination is outside these comma-separated `ledgers`")
 	addPreconditionFlags(command, &terms.Preconditions)
+}
+
+// addFastFlag adds the --fast of a command that builds an order.
+func addFastFlag(command *cobra.Command, terms *wallet.OrderTerms) {
+	command.Flags().BoolVar(&terms.Fast, "fast", false, "do not wait for the issuer; until it registers the order, a ledger in depends_on can undo it")
+	command.MarkFlagsMutuallyExclusive("fast", "confirmed")
+}
+
+// warnOfIgnoredFastFlag explains why request will wait for its issuers despite --fast.
+func (env *environment) warnOfIgnoredFastFlag(isFast bool, request *client.Request) {
+	if isFast && !request.HasFastMode() {
+		env.printProgress("Note: --fast has no effect, because the order's mode is confirmed. A fast order is created with --fast, and has one owner, one source and one issuer.")
+	}
 }
 
 func addTransferFlags(command *cobra.Command, transfer *wallet.Transfer) {
@@ -114,7 +127,17 @@ func newTransferCommand(env *environment) *cobra.Command {
 		Example: "  tessera transfer $ID --to-ledger 1 --from-owner alice --to-owner bob",
 	}
 	addTransferFlags(command, &transfer)
-	return env.setOperationAction(command, &transfer, func(ids []string) { transfer.Receipts = ids })
+	addFastFlag(command, &transfer.OrderTerms)
+	env.addQuietFlag(command)
+	return env.setSessionAction(command, defaultOrderTimeout, func(ctx context.Context, s *session, ids []string) error {
+		transfer.Receipts = ids
+		request, err := transfer.BuildRequest(ctx, s.wallet)
+		if err != nil {
+			return err
+		}
+		env.warnOfIgnoredFastFlag(transfer.Fast, request)
+		return s.submitRequest(ctx, request)
+	})
 }
 
 func newMergeCommand(env *environment) *cobra.Command {
@@ -133,6 +156,7 @@ func newSplitCommand(env *environment) *cobra.Command {
 		Example: "  tessera split $ID --quantity 10t --quantity 5t\n  tessera split $ID --by-issuer",
 	}
 	addOrderTermsFlags(command, &split.OrderTerms)
+	addFastFlag(command, &split.OrderTerms)
 	command.Flags().StringArrayVar(&split.Quantities, "quantity", nil, "mass of one output (repeatable); the remainder is the last output")
 	command.Flags().BoolVar(&split.ByIssuer, "by-issuer", false, "make one output per issuer; works while an issuer is down")
 	command.MarkFlagsOneRequired("quantity", "by-issuer")

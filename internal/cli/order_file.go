@@ -31,6 +31,7 @@ func newOrderCreateCommand(env *environment) *cobra.Command {
 			"  tessera order create --redeem $COPPER --output redemption.json",
 	}
 	addOrderTermsFlags(command, &draft.OrderTerms)
+	addFastFlag(command, &draft.OrderTerms)
 	addLedgerNameFlag(command, &draft.ToLedger, "to-ledger", "destination ledger")
 	command.Flags().Func("transfer", "`ID=OWNER`: give a receipt to an address, a key or a contact (repeatable)", func(text string) error {
 		id, owner, found := strings.Cut(text, "=")
@@ -51,6 +52,7 @@ func newOrderCreateCommand(env *environment) *cobra.Command {
 			return err
 		}
 		s.warnOfUnverifiedSearch(request)
+		env.warnOfIgnoredFastFlag(draft.Fast, request)
 		return env.saveOrder(s.client.Manifest(), request, *path, durable.CreateFile)
 	})
 }
@@ -94,6 +96,7 @@ func newOrderSignCommand(env *environment) *cobra.Command {
 
 func newOrderSubmitCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{Use: "submit FILE", Short: "Submit an order file that all parties have signed", Args: cobra.ExactArgs(1)}
+	isFast := addFastOutcomeFlag(command)
 	return env.setSessionAction(command, defaultOrderTimeout, func(ctx context.Context, s *session, arguments []string) error {
 		_, request, err := env.loadOrder(arguments[0])
 		if err != nil {
@@ -102,6 +105,8 @@ func newOrderSubmitCommand(env *environment) *cobra.Command {
 		if err := wallet.CheckSignatures(request); err != nil {
 			return err
 		}
+		request.Fast = *isFast && request.HasFastMode()
+		env.warnOfIgnoredFastFlag(*isFast, request)
 		return s.submitRequest(ctx, request)
 	})
 }
@@ -130,6 +135,7 @@ func (env *environment) saveOrder(manifest *proof.Manifest, request *client.Requ
 	if err := write(path, encoded, 0o600); err != nil {
 		return err
 	}
+	env.keepDraft(manifest.Network, request)
 	return env.printOrder(manifest, request)
 }
 
@@ -157,7 +163,20 @@ func (env *environment) printOrder(manifest *proof.Manifest, request *client.Req
 		if request.IsSearchUnverified {
 			fmt.Fprintln(output, "\nUNVERIFIED: a ledger did not answer the search for the inputs. Check them with 'tessera show'.")
 		}
+		if order.IsEarlierRelease {
+			fmt.Fprintln(output, "\nAn earlier release created this order. Unless 'tessera order status' shows that it is SAVED, create it again.")
+		}
 	})
+}
+
+func describeMode(order *display.Order) string {
+	switch {
+	case order.IsEarlierRelease:
+		return order.Mode
+	case order.Mode == receipt.ModeFast.String():
+		return order.Mode + " (the destination may settle it before the issuer has checked the inputs)"
+	}
+	return order.Mode + " (it settles only once each issuer has reserved its inputs)"
 }
 
 func (d *describer) writeOrder(output io.Writer, order *display.Order) {
@@ -171,7 +190,8 @@ func (d *describer) writeOrder(output io.Writer, order *display.Order) {
 			trusted = display.DescribeLedgers(d.manifest, order.Trusted)
 		}
 		rows = append(rows, [][]string{
-			{"Destination", ledger}, {"Mode", order.Mode}, {"Trusted", trusted}, {"Allow tainted", strconv.FormatBool(order.AllowTainted)},
+			{"Destination", ledger}, {"Issuers", display.DescribeLedgers(d.manifest, order.Issuers)}, {"Mode", describeMode(order)},
+			{"Trusted", trusted}, {"Allow tainted", strconv.FormatBool(order.AllowTainted)},
 		}...)
 	}
 	for _, signer := range order.MissingSigners {

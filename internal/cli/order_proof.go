@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,7 +12,6 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/common/durable"
-	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -40,44 +37,9 @@ func (s *session) maybeSaveTradeProof(ctx context.Context, request *client.Reque
 	}
 }
 
-func (s *session) getPendingOrderPath(id receipt.OrderID) string {
-	return filepath.Join(s.profile.Directory, "pending", id.String()+".json")
-}
-
-// updatePendingOrder keeps request, which may be nil, in the profile while it is Pending,
-// so that 'order status' can write its proof without the order's sources.
-func (s *session) updatePendingOrder(request *client.Request, status client.Status) {
-	if request == nil || request.Kind != message.RequestOrder {
-		return
-	}
-	path := s.getPendingOrderPath(request.ID)
-	if status != client.Pending {
-		_ = os.Remove(path) // A remaining file has no effect.
-		return
-	}
-	encoded, err := client.EncodeOrderFile(s.client.Network(), request)
-	if err == nil {
-		err = durable.ReplaceFile(path, encoded, 0o600)
-	}
-	if err != nil {
-		s.env.printProgress("Warning: the order was not written to the profile, so its proof may need its sources: %v", err)
-	}
-}
-
-// findOutcome returns a nil request unless updatePendingOrder has kept a valid file of order id.
-func (s *session) findOutcome(ctx context.Context, id receipt.OrderID) (*client.Request, client.Outcome, error) {
-	_, request, err := s.env.loadOrder(s.getPendingOrderPath(id))
-	if err != nil || request.ID != id {
-		outcome, err := s.client.GetOutcome(ctx, id)
-		return nil, outcome, err
-	}
-	outcome, err := s.client.Watch(ctx, request)
-	return request, outcome, err
-}
-
 func newOrderProofCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
-		Use: "proof ORDER_ID", Short: "Write the proof of a saved order, for 'tessera proof verify'", Args: cobra.ExactArgs(1),
+		Use: "proof ORDER_ID", Short: "Write the proof of a saved order or redemption, for 'tessera proof verify'", Args: cobra.ExactArgs(1),
 	}
 	path := command.Flags().String("output", "", "proof file to write")
 	markFlagsRequired(command, "output")
@@ -108,8 +70,14 @@ func (env *environment) printTradeProof(manifest *proof.Manifest, path string, e
 		return err
 	}
 	return env.printResult(trade, func(output io.Writer) {
-		fmt.Fprintf(output, "Valid proof of a trade. %s saved it in block %d at %v.\nIts receipts may have moved or been tainted since.\n\n",
-			manifest.DescribeLedger(trade.CertifiedBy), proven.Height, proven.Time)
+		subject, caveat := "trade", "Its receipts may have moved or been tainted since.\n"
+		if trade.Order.Items[0].Type == display.ItemTypeRedeem {
+			subject, caveat = "redemption", ""
+		}
+		fmt.Fprintf(output, "Valid proof of a %s. %s saved it in block %d at %v.\n%s\n", subject, manifest.DescribeLedger(trade.CertifiedBy), proven.Height, proven.Time, caveat)
+		if !trade.DependsOn.IsEmpty() {
+			fmt.Fprintf(output, "%s\n\n", display.DescribeDependencies(manifest, trade.DependsOn))
+		}
 		env.newDescriber(manifest).writeOrder(output, &trade.Order)
 	})
 }

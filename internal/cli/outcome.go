@@ -38,6 +38,12 @@ func (s *session) printOutcome(ctx context.Context, outcome client.Outcome) erro
 		if result.Reason != "" {
 			fmt.Fprintln(output, escapeText(result.Reason))
 		}
+		if !outcome.DependsOn.IsEmpty() {
+			fmt.Fprintln(output, display.DescribeDependencies(s.client.Manifest(), outcome.DependsOn))
+		}
+		if outcome.IsDestinationRetired && outcome.Status == client.Saved {
+			fmt.Fprintln(output, "Its destination is retired. The retirement gives the new owners their metal at its issuers.")
+		}
 		switch {
 		case errors.Is(outcome.Cause, client.ErrProofNotWritten):
 			fmt.Fprintf(output, "The destination has settled the order, so do not repeat it. Make the profile writable, then run: tessera order status %v\n", result.OrderID)

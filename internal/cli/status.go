@@ -116,8 +116,8 @@ func writeProblems(output io.Writer, manifest *proof.Manifest, ledger *health.Le
 		problems = append(problems, "the ledger is faulty, and taints every receipt whose label names it; see 'tessera evidence list'")
 	}
 	if ledger.Policy != nil && !ledger.Policy.RequireConfirmed {
-		problems = append(problems, fmt.Sprintf("WARNING: require_confirmed is off, so a dishonest ledger can get a second copy of a receipt SAVED here; "+
-			"the operator turns it on with 'tessera policy set --ledger %d --require-confirmed', and until then buyers need --confirmed", ledger.Ledger))
+		problems = append(problems, fmt.Sprintf("WARNING: require_confirmed is off, so a dishonest ledger can get a second copy of a receipt SAVED here by a fast order; "+
+			"the operator turns it on with 'tessera policy set --ledger %d --require-confirmed'", ledger.Ledger))
 	}
 	for _, replica := range ledger.Replicas {
 		if !replica.Ready {

@@ -124,8 +124,10 @@ func newEvent(manifest *proof.Manifest, source *client.Event) Event {
 	case kind == message.EventDisputed:
 		event.DisputedBy = label.NewSet(details.Ledger)
 		event.Description = "by the issuer " + manifest.DescribeLedger(details.Ledger)
+	case kind == message.EventRedeemed && len(details.Receipts) > 0 && details.Receipts[0].HasState():
+		event.Description = fmt.Sprintf("%s of %s, retired at its issuer", receipt.FormatQuantity(event.Receipts[0].Quantity), event.Receipts[0].Kind)
 	case kind == message.EventRedeemed:
-		event.Description = "retired at its issuer"
+		event.Description = "retired at its issuer, whose archive no longer has the kind and the quantity"
 	default:
 		event.Description = event.Reason
 	}

@@ -16,12 +16,15 @@ type Order struct {
 	Destination    label.LedgerID      `json:"destination"`
 	Deadline       time.Time           `json:"deadline"`
 	Mode           string              `json:"mode"`
+	Issuers        label.Set           `json:"issuers"`
 	Trusted        label.Set           `json:"trusted"`
 	AllowTainted   bool                `json:"allow_tainted"`
 	Items          []OrderItem         `json:"items"`
 	MissingSigners []receipt.PublicKey `json:"missing_signers"`
 	// ControllerUnverified reports that a ledger did not answer the search for the inputs. No signature covers it.
 	ControllerUnverified bool `json:"controller_unverified,omitempty"`
+	// IsEarlierRelease reports a header without issuers, which no ledger accepts any more.
+	IsEarlierRelease bool `json:"earlier_release,omitempty"`
 }
 
 // ItemTypeRedeem is the type of the only item of a redemption. It has no outputs.
@@ -36,10 +39,14 @@ type OrderItem struct {
 
 // NewOrder returns the JSON form of request, an order or a redemption with its input states.
 func NewOrder(request *client.Request) (Order, error) {
+	var issuers label.Set
+	for index := range request.InputStates {
+		issuers = issuers.Union(request.InputStates[index].Backing.Issuers())
+	}
 	if request.Kind == message.RequestRedeem {
 		return Order{
 			OrderID: request.ID, Reference: request.Reference, Destination: request.Ledger, Deadline: request.Deadline.Time(),
-			Mode: receipt.ModeConfirmed.String(), MissingSigners: request.ListMissingSigners(), ControllerUnverified: request.IsSearchUnverified,
+			Mode: receipt.ModeConfirmed.String(), Issuers: issuers, MissingSigners: request.ListMissingSigners(), ControllerUnverified: request.IsSearchUnverified,
 			Items: []OrderItem{{Type: ItemTypeRedeem, Inputs: request.InputStates, Outputs: []receipt.State{}}},
 		}, nil
 	}
@@ -51,7 +58,7 @@ func NewOrder(request *client.Request) (Order, error) {
 	order := Order{
 		OrderID: request.ID, Reference: header.Reference, Destination: header.Destination, Deadline: header.Deadline.Time(),
 		Mode: header.Mode.String(), Trusted: header.Trusted, AllowTainted: header.AllowTainted, MissingSigners: request.ListMissingSigners(),
-		ControllerUnverified: request.IsSearchUnverified,
+		Issuers: issuers, ControllerUnverified: request.IsSearchUnverified, IsEarlierRelease: !header.NamesIssuers(),
 	}
 	for _, item := range request.Order.Items {
 		order.Items = append(order.Items, OrderItem{Type: item.Type.String(), Inputs: inputs[:len(item.Inputs)], Outputs: outputs[:item.OutputCount()]})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // ProvenReceipt is the JSON form of a verified proof.
@@ -35,5 +36,11 @@ type ProvenTrade struct {
 func NewProvenTrade(proven *client.ProvenTrade) (ProvenTrade, error) {
 	order, err := NewOrder(proven.Request)
 	outcome := Outcome{Outcome: client.Saved.String(), OrderID: order.OrderID, Reference: order.Reference, Receipts: NewReceipts(ListPointers(proven.Outputs))}
+	order.MissingSigners = []receipt.PublicKey{} // The certificate of a redemption stands for the operator's signature.
+	if proven.Request.HasFastMode() {
+		for index := range proven.Outputs {
+			outcome.DependsOn = outcome.DependsOn.Union(proven.Outputs[index].Label.Ledgers())
+		}
+	}
 	return ProvenTrade{outcome, order, order.Destination, proven.Height, proven.Time.Time()}, err
 }

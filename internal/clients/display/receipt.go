@@ -7,12 +7,11 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// Receipt is the JSON form of a receipt. Owner and Controller are null unless
-// the receipt is live.
+// Receipt is the JSON form of a receipt. Controller is null unless the receipt is live,
+// and so is Owner, except in the event and the outcome of a redemption.
 type Receipt struct {
 	ID         receipt.ID         `json:"id"`
 	Version    uint64             `json:"version"`
@@ -50,7 +49,7 @@ type Receipt struct {
 	OwnerAddress *string `json:"owner_address"`
 	// SlotKey is the result of listing.ComputeSlotKey.
 	SlotKey receipt.ID `json:"slot_key,omitzero"`
-	// Variant is the result of listing.ComputeVariant, which is 0 unless the receipt is live.
+	// Variant is the result of listing.ComputeVariant, which is 0 unless the state is known.
 	Variant receipt.Variant `json:"variant,omitzero"`
 }
 
@@ -82,9 +81,14 @@ func newReceiptWithAddress(view *message.ReceiptView, ownerAddress *string) Rece
 		Label:     Label{Ledgers: listLedgers(view.Label.Ledgers()), Edges: view.Label.Edges(), Removed: listLedgers(view.Label.Removed)},
 		TaintedBy: listLedgers(view.TaintedBy), DisputedBy: listLedgers(view.Label.DisputedBy), TaintUnverified: view.IsTaintUnverified,
 	}
+	if view.HasState() {
+		result.Backing, result.Variant = state.Backing, listing.ComputeVariant(state)
+	}
+	if view.HasState() || state.Owner != (receipt.PublicKey{}) {
+		result.Owner, result.OwnerAddress = &state.Owner, ownerAddress
+	}
 	if view.Status.IsLive() {
-		result.Backing, result.Owner, result.Controller = state.Backing, &state.Owner, &state.Controller
-		result.OwnerAddress, result.Variant = ownerAddress, listing.ComputeVariant(state)
+		result.Controller = &state.Controller
 	}
 	if view.Status == message.StatusOutgoing || view.Status == message.StatusMoved || view.Status == message.StatusConsumed {
 		result.MovedTo = &view.MovedTo
@@ -122,53 +126,4 @@ func ListPointers(views []message.ReceiptView) []*message.ReceiptView {
 		pointers[index] = &views[index]
 	}
 	return pointers
-}
-
-// Outcome is the JSON form of an outcome.
-type Outcome struct {
-	Outcome   string          `json:"outcome"`
-	OrderID   receipt.OrderID `json:"order_id"`
-	Reference string          `json:"reference,omitempty"`
-	// Reason starts with a stable identifier if the request is refused. For a
-	// pending one it is the last failure seen, if any.
-	Reason   string    `json:"reason"`
-	Receipts []Receipt `json:"receipts"`
-	// Recorded is false if no ledger has a record of OrderID, and nil if that is unknown.
-	Recorded *bool `json:"recorded,omitempty"`
-	// IsUnknownID reports that the order is not known to this client either, so that OrderID may be mistyped.
-	IsUnknownID bool `json:"unknown_id,omitempty"`
-}
-
-// DescribeUnknownID explains an outcome with IsUnknownID.
-func DescribeUnknownID(outcome *client.Outcome) string {
-	if outcome.MayBeAtRetiredLedger {
-		return "No remaining ledger knows this order ID, but a retired one may have saved the order. " +
-			"Check the ID, and the holdings of the seller and the buyer, before you enter the trade again."
-	}
-	return "No ledger knows this order ID. Check it for a typing error before you enter the trade again."
-}
-
-// NewOutcome returns the JSON form of outcome.
-func NewOutcome(manifest *proof.Manifest, outcome *client.Outcome) Outcome {
-	result := Outcome{
-		Outcome: outcome.Status.String(), OrderID: outcome.OrderID, Reason: outcome.DescribeReason(manifest),
-		Reference: outcome.Reference, Receipts: NewReceipts(ListPointers(outcome.Receipts)), IsUnknownID: outcome.IsUnknownID,
-	}
-	for index := range result.Receipts {
-		output := &result.Receipts[index]
-		output.TaintUnverified, output.ControllerUnverified = !outcome.IsTaintVerified, outcome.IsSearchUnverified
-	}
-	if outcome.Cause != nil {
-		result.Reason = outcome.Cause.Error()
-	}
-	if outcome.Status != client.Pending || outcome.IsUnknownID {
-		result.Recorded = new(outcome.IsRecorded())
-	}
-	switch {
-	case outcome.IsUnknownID && outcome.Status == client.Refused:
-		result.Reason = outcome.Reason.String() + ": " + DescribeUnknownID(outcome)
-	case outcome.IsUnknownID:
-		result.Reason = DescribeUnknownID(outcome)
-	}
-	return result
 }

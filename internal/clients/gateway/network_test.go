@@ -35,11 +35,11 @@ type fixture struct {
 
 // testResult has the fields of an outcome, an error, a batch's result, a history and a feed page.
 type testResult struct {
-	ID, Outcome, Reference string
-	OrderID                string `json:"order_id"`
-	Receipts               []struct{ ID string }
-	Events                 []testResult
-	Error                  struct{ Code, Message string }
+	ID, Outcome, Reference, Reason string
+	OrderID                        string `json:"order_id"`
+	Receipts                       []struct{ ID string }
+	Events                         []testResult
+	Error                          struct{ Code, Message string }
 }
 
 func TestWithLedger(t *testing.T) {
@@ -53,6 +53,8 @@ func TestWithLedger(t *testing.T) {
 		"proof file needs no ledger": testProofFileNeedsNoLedger, "padded key of single request": testPaddedKeyOfSingleRequest,
 		"reused trade IDs": testReusedTradeIDs, "two names of one receipt": testTwoNamesOfOneReceipt, "keys of two desks": testKeysOfTwoDesks,
 		"IDs without leading zeros": testIDsWithoutLeadingZeros, "limited history": testLimitedHistory, "revocation": testRevocationOfOpenRequests,
+		"cancelled trade": testCancelledTrade, "cancellation needs a signer's token": testCancellationNeedsSignersToken,
+		"order of an earlier release": testOrderOfEarlierRelease, "fast proof file": testFastProofFile,
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)

@@ -115,7 +115,28 @@ paths:
     get:
       operationId: getOutcome
       summary: Get the outcome of any order or request. The default timeout is 5s.
-      parameters: [{name: id, in: path, required: true, schema: {$ref: "#/components/schemas/OrderID"}}, {$ref: "#/components/parameters/Timeout"}]
+      parameters: [{name: id, in: path, required: true, schema: {$ref: "#/components/schemas/OrderID"}}, {$ref: "#/components/parameters/Fast"}, {$ref: "#/components/parameters/Timeout"}]
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "202": {$ref: "#/components/responses/Pending"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/orders/{id}/cancel:
+    post:
+      operationId: cancelOrder
+      summary: Cancel an order that this gateway or a ledger has. The result is the order's outcome, so 409 once it is cancelled, and 200 if it was too late. The default timeout is 5s.
+      parameters: [{name: id, in: path, required: true, schema: {$ref: "#/components/schemas/OrderID"}}, {$ref: "#/components/parameters/CancelKey"}, {$ref: "#/components/parameters/Timeout"}]
+      responses:
+        "200": {$ref: "#/components/responses/Saved"}
+        "202": {$ref: "#/components/responses/Pending"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/orders/cancel:
+    post:
+      operationId: cancelOrderFile
+      summary: Cancel the order in a file, which need not be signed or submitted. The result is that of cancelOrder.
+      parameters: [{$ref: "#/components/parameters/CancelKey"}, {$ref: "#/components/parameters/Timeout"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/File"}}}}
       responses:
         "200": {$ref: "#/components/responses/Saved"}
         "202": {$ref: "#/components/responses/Pending"}
@@ -124,7 +145,7 @@ paths:
   /v1/orders/{id}/proof:
     get:
       operationId: exportTradeProof
-      summary: Get a SAVED transfer, merge, split or swap with its signatures and its certificate.
+      summary: Get a SAVED transfer, merge, split, swap or redemption with its signatures and its certificate.
       parameters: [{name: id, in: path, required: true, schema: {$ref: "#/components/schemas/OrderID"}}, {$ref: "#/components/parameters/Timeout"}]
       responses:
         "200": {description: The proof file., content: {application/json: {schema: {$ref: "#/components/schemas/File"}}}}
@@ -172,7 +193,7 @@ paths:
     post:
       operationId: submitOrder
       summary: Submit an order file that all parties have signed. It acts once, however often it is submitted.
-      parameters: [{$ref: "#/components/parameters/Timeout"}]
+      parameters: [{$ref: "#/components/parameters/Fast"}, {$ref: "#/components/parameters/Timeout"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/File"}}}}
       responses:
         "200": {$ref: "#/components/responses/Saved"}
@@ -395,6 +416,8 @@ components:
       in: header
       description: Unique text per operation. Every retry with the same key and body refers to the same order.
       schema: {type: string, minLength: 1}
+    Fast: {name: fast, in: query, description: "If the order's mode is fast, do not wait for its issuer. The outcome then has depends_on.", schema: {type: boolean, default: false}}
+    CancelKey: {name: key, in: query, description: "The key that signs. The default is the first of the order's signers that the token may sign for, or else the authority.", schema: {$ref: "#/components/schemas/OwnerName"}}
     FailFast: {name: fail_fast, in: query, description: Do not wait for a ledger that is down., schema: {type: boolean, default: false}}
     Timeout: {name: timeout, in: query, description: How long to wait. The default is 45s and the limit 5m., schema: {$ref: "#/components/schemas/Duration"}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
@@ -447,7 +470,8 @@ components:
       allOf: [{$ref: "#/components/schemas/Terms"}, {$ref: "#/components/schemas/Preconditions"}]
       properties:
         from_ledger: {type: [integer, string], description: The controller of all inputs. Without it every ledger is searched.}
-        confirmed: {type: boolean, description: Settle only after the issuers have confirmed every input.}
+        fast: {type: boolean, description: "Do not wait for the issuer; the outcome has depends_on. It has no effect on a merge, or on an order with several owners, sources or issuers."}
+        confirmed: {type: boolean, description: "Wait for the issuers, which is the default except for a split by issuer. It excludes fast."}
         trust: {type: array, minItems: 1, items: {$ref: "#/components/schemas/LedgerName"}, description: Refuse the order if a label or the destination is outside these ledgers.}
         allow_tainted: {type: boolean, description: Accept tainted and disputed inputs.}
     Issue:
@@ -535,6 +559,8 @@ components:
         recorded: {type: boolean, description: "False if no ledger has a record of this order ID, which may be mistyped. Absent if that is unknown."}
         order_id: {$ref: "#/components/schemas/OrderID"}
         reference: {type: string, description: Absent if empty.}
+        depends_on: {$ref: "#/components/schemas/Ledgers", description: "Only in a fast outcome. If one of these ledgers lies or is retired before the issuer registers the order, the whole order can be undone."}
+        destination_retired: {type: boolean, description: "The destination is retired, and the issuers have given this outcome. The retirement gives the new owners of a SAVED order their metal."}
         reason: {type: string, description: "For REFUSED: a stable identifier, a colon and an explanation."}
         receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
     ProvenTrade:
@@ -631,7 +657,7 @@ components:
         kind: {type: string}
         quantity: {$ref: "#/components/schemas/Milligrams"}
         backing: {type: array, items: {$ref: "#/components/schemas/Share"}}
-        owner: {type: [string, "null"], description: Null unless the status is ACTIVE or OUTGOING.}
+        owner: {type: [string, "null"], description: "Null unless the status is ACTIVE or OUTGOING, or the receipt is that of a redemption's event or outcome."}
         owner_address: {type: [string, "null"], description: The address of owner.}
         controller: {type: [integer, "null"]}
         confirmed: {type: boolean}
@@ -798,13 +824,15 @@ components:
         outputs: {type: array, items: {$ref: "#/components/schemas/State"}}
     Order:
       type: object
-      required: [order_id, reference, destination, deadline, mode, trusted, allow_tainted, items, missing_signers]
+      required: [order_id, reference, destination, deadline, mode, issuers, trusted, allow_tainted, items, missing_signers]
       properties:
         order_id: {$ref: "#/components/schemas/OrderID"}
         reference: {type: string}
         destination: {$ref: "#/components/schemas/Ledger"}
         deadline: {$ref: "#/components/schemas/Time"}
         mode: {enum: [fast, confirmed]}
+        issuers: {$ref: "#/components/schemas/Ledgers"}
+        earlier_release: {type: boolean, description: "An earlier release created the order, so no ledger accepts it any more."}
         trusted: {$ref: "#/components/schemas/Ledgers"}
         allow_tainted: {type: boolean}
         items: {type: array, items: {$ref: "#/components/schemas/OrderItem"}}

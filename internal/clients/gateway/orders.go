@@ -87,18 +87,24 @@ func (g *gateway) endorseReceipts(request *http.Request) (any, error) {
 	return display.NewEndorsements(&result), err
 }
 
-func (g *gateway) getOutcome(request *http.Request) (any, error) {
+func parseOrderID(request *http.Request) (receipt.OrderID, error) {
 	id, err := receipt.ParseOrderID(request.PathValue("id"))
 	if err != nil {
-		return nil, wallet.NewInputError("%w", err)
+		return id, wallet.NewInputError("%w", err)
 	}
-	timeout, err := parseDuration(request, "timeout", defaultOutcomeTimeout)
-	if err != nil {
+	return id, nil
+}
+
+func (g *gateway) getOutcome(request *http.Request) (any, error) {
+	id, idError := parseOrderID(request)
+	timeout, timeoutError := parseDuration(request, "timeout", defaultOutcomeTimeout)
+	isFast, fastError := parseBoolean(request, "fast")
+	if err := cmp.Or(idError, timeoutError, fastError); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), timeout)
 	defer cancel()
-	outcome, err := g.settler.getOutcome(ctx, id)
+	outcome, err := g.settler.getOutcome(ctx, id, isFast)
 	return g.describeOutcome(ctx, &outcome), err
 }
 
@@ -128,9 +134,11 @@ func (g *gateway) submitOrder(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(getCall(request).limits.checkRevocation(), wallet.CheckSignatures(order)); err != nil {
+	isFast, err := parseBoolean(request, "fast")
+	if err := cmp.Or(getCall(request).limits.checkRevocation(), err, wallet.CheckSignatures(order)); err != nil {
 		return nil, err
 	}
+	order.Fast = isFast && order.HasFastMode()
 	return g.submitSigned(request.Context(), order)
 }
 

@@ -137,8 +137,19 @@ func (s *settler) maybeLoadProofFile(ctx context.Context, record *orderstore.Rec
 	record.Outcome, _ = timing.AwaitCall(ctx, func() ([]byte, error) { return s.client.FindEncodedOutcome(request.ID), nil })
 }
 
-// findOutcome returns a nil request unless the store has request id. If that has no outcome, it waits for one and keeps it.
-func (s *settler) findOutcome(ctx context.Context, id receipt.OrderID) (request *client.Request, outcome client.Outcome, _ error) {
+// parseStoredOutcome returns a Pending outcome if encoded is nil, or is a fast outcome that request does not accept or a retirement may have undone.
+func (s *settler) parseStoredOutcome(request *client.Request, encoded []byte) (outcome client.Outcome, err error) {
+	if encoded != nil {
+		outcome, err = s.client.ParseTrustedOutcome(request, encoded)
+	}
+	if !outcome.DependsOn.IsEmpty() && (!request.Fast || outcome.DependsOn.Intersects(s.client.Keyring().RetiredLedgers())) {
+		return client.Outcome{}, nil
+	}
+	return outcome, err
+}
+
+// loadOrder returns a nil request unless the store has request id, and a Pending outcome unless it has one for a caller with isFast.
+func (s *settler) loadOrder(ctx context.Context, id receipt.OrderID, isFast bool) (request *client.Request, outcome client.Outcome, _ error) {
 	readContext, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
 	record, err := s.store.FindByOrder(readContext, id)
@@ -146,30 +157,44 @@ func (s *settler) findOutcome(ctx context.Context, id receipt.OrderID) (request 
 		return nil, outcome, err
 	}
 	request, err = parseStoredRequest(s.client.Network(), record.Request)
-	if err == nil {
-		s.maybeLoadProofFile(ctx, &record, request)
+	if err != nil {
+		return nil, outcome, err
 	}
-	switch {
-	case err != nil:
-	case record.Outcome != nil:
-		outcome, err = s.client.ParseTrustedOutcome(request, record.Outcome)
-	default:
+	request.Fast = isFast && request.HasFastMode()
+	s.maybeLoadProofFile(ctx, &record, request)
+	outcome, err = s.parseStoredOutcome(request, record.Outcome)
+	return request, outcome, err
+}
+
+// findOutcome is loadOrder, but waits for a missing outcome and keeps it.
+func (s *settler) findOutcome(ctx context.Context, id receipt.OrderID, isFast bool) (*client.Request, client.Outcome, error) {
+	request, outcome, err := s.loadOrder(ctx, id, isFast)
+	if request != nil && err == nil && outcome.Status == client.Pending {
 		outcome, err = s.client.Watch(ctx, request) // After an error it is Pending.
 		outcome = s.awaitSave(ctx, request, outcome, true)
 	}
 	return request, outcome, err
 }
 
-// getOutcome returns the outcome of any order. While the store is unavailable, each may be one of this profile.
-func (s *settler) getOutcome(ctx context.Context, id receipt.OrderID) (client.Outcome, error) {
-	request, outcome, storeError := s.findOutcome(ctx, id)
+// getOutcome returns the outcome of any order.
+func (s *settler) getOutcome(ctx context.Context, id receipt.OrderID, isFast bool) (client.Outcome, error) {
+	request, outcome, storeError := s.findOutcome(ctx, id, isFast)
 	if request != nil {
 		return outcome, storeError
 	}
-	outcome, err := s.client.GetOutcome(ctx, id)
+	getOutcome := s.client.GetOutcome
+	if isFast {
+		getOutcome = s.client.GetFastOutcome
+	}
+	outcome, err := getOutcome(ctx, id)
+	return s.completeUnstoredOutcome(ctx, outcome, storeError), err
+}
+
+// completeUnstoredOutcome is for an order that loadOrder has not found. After a storeError, it may be one of this profile.
+func (s *settler) completeUnstoredOutcome(ctx context.Context, outcome client.Outcome, storeError error) client.Outcome {
 	if storeError != nil && outcome.IsTrade() {
 		outcome = s.awaitSave(ctx, nil, outcome, false)
 	}
 	s.client.VerifyInputs(ctx, &outcome)
-	return outcome, err
+	return outcome
 }

@@ -76,7 +76,7 @@ func testProofFileNeedsNoLedger(t *testing.T, f *fixture) {
 	requireNoError(t, err)
 	offline.client.Close()
 
-	stored, found, err := offline.findOutcome(f.ctx, request.ID)
+	stored, found, err := offline.findOutcome(f.ctx, request.ID, false)
 	requireNoError(t, err)
 	encoded, err := offline.client.EncodeTradeProof(stored, &found)
 	requireNoError(t, err)
@@ -87,6 +87,19 @@ func testProofFileNeedsNoLedger(t *testing.T, f *fixture) {
 	retried, _, err := offline.settleOnce(f.ctx, newFailingOperation(key, records[0].Fingerprint))
 	if err != nil || retried.Status != client.Saved {
 		t.Errorf("outcome of the retry is %v with error %v, expected SAVED", retried.Status, err)
+	}
+}
+
+func testFastProofFile(t *testing.T, f *fixture) {
+	request := f.storeTransfer("fast-in-file", formatSale(f.issueCopper(f.alice), f.alice, f.bob)+`, "fast": true`)
+	outcome, err := f.client.Submit(f.ctx, request)
+	requireNoError(t, err)
+	_, err = f.client.SaveTradeProof(f.ctx, request, &outcome)
+	requireNoError(t, err)
+	for isFast, expected := range map[bool]client.Status{true: client.Saved, false: client.Pending} {
+		if _, stored, err := f.settler.loadOrder(f.ctx, request.ID, isFast); err != nil || stored.Status != expected {
+			t.Errorf("isFast %v: the stored outcome is %v with error %v, expected %v", isFast, stored.Status, err, expected)
+		}
 	}
 }
 

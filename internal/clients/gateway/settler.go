@@ -67,10 +67,9 @@ func (s *settler) settleOnce(ctx context.Context, operation *keyedOperation) (ou
 	if bound.isReplayed {
 		s.maybeLoadProofFile(ctx, &bound.record, bound.request)
 	}
-	if bound.record.Outcome == nil {
+	outcome, err = s.parseStoredOutcome(bound.request, bound.record.Outcome)
+	if err == nil && outcome.Status == client.Pending {
 		outcome, err = s.submitRequest(ctx, bound.request, bound.key != "")
-	} else {
-		outcome, err = s.client.ParseTrustedOutcome(bound.request, bound.record.Outcome)
 	}
 	return outcome, bound.isReplayed, err
 }
@@ -168,6 +167,7 @@ func (s *settler) selectBinding(operation *keyedOperation, key string, records [
 		mismatch, denial := operation.compareRequest(record.Fingerprint, request), operation.limits.checkKeys(request.ListSigners(s.client.Manifest())...)
 		switch {
 		case mismatch == nil && denial == nil:
+			request.Fast = request.HasFastMode() // The operation that has asked for that mode is equal to this one.
 			return &binding{key: key, record: record, request: request, isReplayed: true}, nil
 		case mismatch == nil || denial == nil || key == "": // A file of format version 1 cannot take a second binding.
 			conflict = cmp.Or(mismatch, denial)

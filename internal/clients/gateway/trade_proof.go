@@ -9,18 +9,16 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/clients/orderstore"
-	"github.com/tevora-clearing/tessera/internal/clients/wallet"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // exportTradeProof needs no ledger for an order that a gateway of this profile has settled.
 func (g *gateway) exportTradeProof(request *http.Request) (any, error) {
-	id, err := receipt.ParseOrderID(request.PathValue("id"))
+	id, err := parseOrderID(request)
 	if err != nil {
-		return nil, wallet.NewInputError("%w", err)
+		return nil, err
 	}
 	var file json.RawMessage
-	stored, outcome, err := g.settler.findOutcome(request.Context(), id)
+	stored, outcome, err := g.settler.findOutcome(request.Context(), id, true) // The proof is the destination's certificate.
 	switch {
 	case err != nil && !errors.Is(err, orderstore.ErrUnavailable):
 	case stored != nil && outcome.Status == client.Pending:

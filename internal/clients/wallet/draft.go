@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/client"
-	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -62,8 +62,8 @@ func (w *Wallet) BuildDraft(ctx context.Context, draft *Draft) (*client.Request,
 }
 
 func (w *Wallet) buildRedemptionDraft(ctx context.Context, draft *Draft) (*client.Request, error) {
-	if draft.Transfers != nil || draft.ToLedger != "" || draft.Trust != nil || draft.Confirmed || draft.AllowTainted {
-		return nil, newValueError(errors.New("redeem excludes transfers, to_ledger, trust, confirmed and allow_tainted"))
+	if draft.Transfers != nil || draft.ToLedger != "" || draft.Trust != nil || draft.Fast || draft.Confirmed || draft.AllowTainted {
+		return nil, newValueError(errors.New("redeem excludes transfers, to_ledger, trust, fast, confirmed and allow_tainted"))
 	}
 	redeem := Redeem{Preconditions: draft.Preconditions}
 	redeem.Terms, redeem.Receipt, redeem.Ledger = draft.Terms, draft.Redeem, draft.FromLedger
@@ -83,6 +83,9 @@ func (w *Wallet) buildRedemptionDraft(ctx context.Context, draft *Draft) (*clien
 // If keyName is empty, w must have the key of exactly one signer, so that an
 // order's author cannot obtain a further key's signature unnoticed.
 func (w *Wallet) SignDraft(manifest *proof.Manifest, request *client.Request, keyName string) error {
+	if request.Kind == message.RequestOrder && !request.Order.Header.NamesIssuers() {
+		return NewInputError("order %v was created by an earlier release, so every ledger refuses it; create it again", request.ID)
+	}
 	candidates := request.ListSigners(manifest)
 	if keyName != "" {
 		publicKey, err := w.parseCurrentOwner(keyName)
@@ -94,14 +97,9 @@ func (w *Wallet) SignDraft(manifest *proof.Manifest, request *client.Request, ke
 		}
 		return w.signAsOwners(request, publicKey)
 	}
-	signers := map[receipt.PublicKey]client.Signer{}
-	for _, candidate := range candidates {
-		signer, err := w.FindSigner(candidate)
-		if err == nil {
-			signers[candidate] = signer
-		} else if !errors.Is(err, identity.ErrKeyNotFound) && !errors.Is(err, ErrSignerNotAllowed) {
-			return err
-		}
+	signers, err := w.listAvailableSigners(candidates)
+	if err != nil {
+		return err
 	}
 	if len(signers) == 0 {
 		return NewInputError("no available key is a signer of order %v; send the file to a party that 'order show' lists", request.ID)
@@ -112,9 +110,7 @@ func (w *Wallet) SignDraft(manifest *proof.Manifest, request *client.Request, ke
 	if err := w.checkSellerIsImplied(&request.Order, "key", "--key"); err != nil {
 		return err
 	}
-	for _, signer := range signers {
-		request.Sign(signer)
-	}
+	request.Sign(signers[0])
 	return nil
 }
 

@@ -1,9 +1,11 @@
 package wallet
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -34,6 +36,19 @@ func (w *Wallet) FindSigner(publicKey receipt.PublicKey) (client.Signer, error) 
 		return nil, fmt.Errorf("%w: the token may not sign for %v", ErrSignerNotAllowed, publicKey.Address())
 	}
 	return w.parent.FindSigner(publicKey)
+}
+
+// listAvailableSigners returns the signers of those of publicKeys that w can sign with, in order.
+func (w *Wallet) listAvailableSigners(publicKeys []receipt.PublicKey) (signers []client.Signer, _ error) {
+	for _, publicKey := range publicKeys {
+		signer, err := w.FindSigner(publicKey)
+		if err == nil {
+			signers = append(signers, signer)
+		} else if !errors.Is(err, identity.ErrKeyNotFound) && !errors.Is(err, ErrSignerNotAllowed) {
+			return nil, err
+		}
+	}
+	return signers, nil
 }
 
 // newSignerIndex returns FindSigner for many keys of which most are absent: it reads the

@@ -58,7 +58,7 @@ func (t *Terms) checkTerms() error {
 }
 
 func (t *OrderTerms) checkOrderTerms(inputCount int) error {
-	return cmp.Or(t.checkTerms(), t.checkTrust(), t.checkPreconditions(inputCount))
+	return cmp.Or(t.checkTerms(), t.checkValues(), t.checkPreconditions(inputCount))
 }
 
 func (p *Preconditions) checkPreconditions(inputCount int) error {

@@ -52,6 +52,8 @@ type OrderTerms struct {
 	Confirmed    bool         `json:"confirmed"`
 	Trust        []LedgerName `json:"trust"`
 	AllowTainted bool         `json:"allow_tainted"`
+	// Fast is client.Options.Fast. omitzero keeps the idempotency fingerprints of operations without it.
+	Fast bool `json:"fast,omitzero"`
 }
 
 func (t *Terms) parseOptions() (client.Options, error) {
@@ -67,7 +69,10 @@ func (t *Terms) parseOptions() (client.Options, error) {
 	return options, nil
 }
 
-func (t *OrderTerms) checkTrust() error {
+func (t *OrderTerms) checkValues() error {
+	if t.Fast && t.Confirmed {
+		return NewInputError("fast and confirmed are both set, expected at most one")
+	}
 	if t.Trust != nil && len(t.Trust) == 0 {
 		return NewInputError("trust is empty: name at least one ledger, or omit it to trust all")
 	}
@@ -79,7 +84,7 @@ func (w *Wallet) parseOrderOptions(terms *OrderTerms) (client.Options, error) {
 	if err != nil {
 		return options, err
 	}
-	if err := terms.checkTrust(); err != nil {
+	if err := terms.checkValues(); err != nil {
 		return options, err
 	}
 	for _, name := range terms.Trust {
@@ -89,7 +94,7 @@ func (w *Wallet) parseOrderOptions(terms *OrderTerms) (client.Options, error) {
 		}
 		options.Trusted.Add(ledger)
 	}
-	options.Confirmed, options.AllowTainted = terms.Confirmed, terms.AllowTainted
+	options.Fast, options.Confirmed, options.AllowTainted = terms.Fast, terms.Confirmed, terms.AllowTainted
 	err = w.parsePreconditions(&terms.Preconditions, &options)
 	return options, err
 }

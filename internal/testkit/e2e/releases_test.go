@@ -39,6 +39,9 @@ func TestReleasedNetworks(t *testing.T) {
 				var actual any
 				requireNoError(t, json.Unmarshal(line, &recorded))
 				user.runJSONCommand(&actual, strings.Fields(recorded.Command)...)
+				if id, isHistory := strings.CutPrefix(recorded.Command, "history "); isHistory && removeRedeemedState(recorded.Output) {
+					checkRedemption(user, id)
+				}
 				compareRecordedJSON(t, recorded.Command+": ", actual, recorded.Output)
 			}
 			isFast := func() bool {
@@ -97,6 +100,19 @@ func startReleasedNetwork(t *testing.T, archivePath string) profile {
 	network.Executable = executablePath
 	requireNoError(t, network.Start(newContext(t)))
 	return user
+}
+
+// removeRedeemedState reports whether a recorded history ends with a redemption, and removes the fields that its release left empty.
+func removeRedeemedState(history any) bool {
+	events := history.(map[string]any)["events"].([]any)
+	last := events[len(events)-1].(map[string]any)
+	if last["type"] != "redeemed" {
+		return false
+	}
+	for _, name := range []string{"kind", "quantity", "backing", "owner", "owner_address"} {
+		delete(last["receipts"].([]any)[0].(map[string]any), name)
+	}
+	return true
 }
 
 // compareRecordedJSON allows added fields and reworded descriptions.

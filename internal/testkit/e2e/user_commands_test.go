@@ -108,7 +108,8 @@ func testBadCommandInput(t *testing.T, user profile) {
 		exitCode    int
 		expected    string
 	}{
-		{"order cancel", 2, "unknown command"},
+		{"order withdraw", 2, "unknown command"},
+		{"order cancel 12", 2, "neither a file nor an order ID"},
 		{"transfer $ID", 2, "to-ledger"},
 		{"transfer $ID --to-ledger 1 --timeout 0s", 2, "--timeout is 0s"},
 		{"split $ID --quantity 1t --by-issuer", 2, "by-issuer"},

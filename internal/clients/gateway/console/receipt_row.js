@@ -15,25 +15,24 @@ export function createStatusBadges(receipt) {
   return groupBadges(createBadge(receipt.status), ...problems, receipt.controller === null ? "" : confirmation);
 }
 
-/** The columns that only a live state fills. @type {Record<string, (state: Receipt) => string>} */
+/** The columns that need the receipt's state. @type {Record<string, (state: Receipt) => string>} */
 const STATE_FORMATTERS = {
   Kind: (state) => state.kind,
   Quantity: (state) => formatQuantity(state.quantity),
   Owner: (state) => formatOwner(state.owner_address),
-  Controller: (state) => formatLedger(Number(state.controller)),
-  "Must trust": (state) => summarizeLedgers(state.label.ledgers),
+  Controller: (state) => (state.controller === null ? "" : formatLedger(state.controller)),
+  "Must trust": (state) => (state.controller === null ? "" : summarizeLedgers(state.label.ledgers)),
 };
 
 /**
  * @param {string[]} columns "Receipt", "Status" and keys of STATE_FORMATTERS
  * @param {Receipt} receipt
- * @param {Receipt} state the last live state, if receipt has ended
  * @returns {Content[]}
  */
-export function createReceiptRow(columns, receipt, state = receipt) {
+export function createReceiptRow(columns, receipt) {
   return columns.map((column) => {
     if (column === "Receipt") return createCopyLink(receipt, isSuspect(receipt));
     if (column === "Status") return createStatusBadges(receipt);
-    return state.controller === null ? "" : STATE_FORMATTERS[column](state);
+    return receipt.kind === "" ? "" : STATE_FORMATTERS[column](receipt);
   });
 }

@@ -115,7 +115,13 @@ test("issues, transfers, merges, reads a label, endorses, splits and redeems", a
   assert.deepEqual([proven.id, proven.label.ledgers], [id, [0, 2]]);
 
   const parts = await callApi("split", { body: { receipt: id, by_issuer: true } });
-  assert.equal((await callApi("redeem", { body: { receipt: parts.receipts[0].id } })).receipts[0].status, "REDEEMED");
+  const redemption = await callApi("redeem", { body: { receipt: parts.receipts[0].id } });
+  const redemptionProof = await callApi("exportTradeProof", { parameters: { id: redemption.order_id } });
+  const feed = await callApi("readFeed", { parameters: { owner: buyer } });
+  for (const { receipts } of [redemption, await callApi("verifyTradeProof", { body: redemptionProof }), feed.events.at(-1)]) {
+    const { status, kind, quantity, owner } = receipts[0];
+    assert.deepEqual([status, kind, quantity, owner], ["REDEEMED", "copper/A", "25000000000", buyer]);
+  }
   assert.equal((await callApi("reconcile")).difference_count, 0);
 });
 
@@ -130,6 +136,33 @@ test("an idempotency key acts once, concurrently and across a gateway restart", 
   const reused = await callApi("transfer", { ...request, body: { receipts: [id], to_ledger: 2 }, status: 422 });
   assert.equal(reused.error.code, "idempotency_key_reused");
   assert.equal((await callApi("getReceipt", { parameters: { id } })).version, 1);
+});
+
+test("only a caller that asks for a fast outcome gets one", async () => {
+  const receipts = [await issueCopper(0, await createOwner())];
+  const request = { body: { receipts, to_ledger: 1, fast: true }, headers: { "Idempotency-Key": randomUUID() } };
+  const { order_id: id, depends_on: dependsOn } = await callApi("transfer", request);
+  assert.deepEqual(dependsOn, [0, 1]);
+  assert.deepEqual((await callApi("transfer", request)).depends_on, dependsOn);
+  assert.deepEqual((await callApi("getOutcome", { parameters: { id, fast: "true" } })).depends_on, dependsOn);
+  assert.equal((await callApi("getOutcome", { parameters: { id } })).depends_on, undefined);
+  await callApi("transfer", { body: { ...request.body, confirmed: true }, status: 400 });
+});
+
+test("a cancelled order file is refused, and a settled one stays saved", async () => {
+  const owner = await createOwner();
+  const draft = { to_ledger: 1, transfers: [{ receipt: await issueCopper(0, owner), to_owner: owner }] };
+  const createSignedOrder = async () => callApi("signOrder", { body: (await callApi("createOrder", { body: draft })).file });
+  const { file, order } = await createSignedOrder();
+  assert.deepEqual([order.mode, order.issuers], ["confirmed", [0]]);
+  draft.transfers[0].receipt = await issueCopper(0, owner);
+  for (const operationId of ["cancelOrderFile", "submitOrder"]) {
+    assert.match((await callApi(operationId, { body: file, status: 409 })).reason, /^cancelled:/);
+  }
+  const settled = await createSignedOrder();
+  await callApi("submitOrder", { body: settled.file });
+  await callApi("cancelOrderFile", { body: settled.file });
+  await callApi("cancelOrder", { parameters: { id: settled.order.order_id } });
 });
 
 test("holdings and keys are paged without gaps or repeats", async () => {

@@ -36,6 +36,8 @@ interface Outcome {
   order_id: string;
   reason: string;
   unknown_id?: boolean;
+  depends_on?: number[];
+  destination_retired?: boolean;
   receipts: Receipt[];
 }
 
