@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/wire"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/block"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -15,38 +15,24 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-func (n *network) enqueueForgery(from, to label.LedgerID, forged *message.Message) {
-	n.enqueueMessage(from, sentMessage{to: to, encoded: forged.AppendTo(nil), sendTime: n.now})
-}
-
-func buildExport(request *message.Request, states ...receipt.State) *message.Message {
-	return &message.Message{
-		Kind: message.KindExport, Order: receipt.PartialOrder{Order: request.Order}, States: states,
-		Labels: make([]label.Label, len(states)), Signatures: request.Signatures,
-	}
-}
-
+// Each part is valid, and the outputs of all would exceed the size of a table's value.
 func TestPartialExportsOfAnOversizedOrderApply(t *testing.T) {
 	const issuer, liar, destination, itemCount = 0, 1, 2, 205
-	for _, rulesVersion := range []uint8{2, ledger.LatestRulesVersion} {
-		n := newBudgetedNetwork(t, 3)
-		n.nodes[issuer].rulesVersion = rulesVersion
-		n.settleOrder(destination, n.issueStates(issuer, 1)) // The destination announces its rules.
-		states := n.settleOrder(liar, n.issueStates(issuer, itemCount))
-		var items []receipt.Item
-		for index := range states {
-			items = append(items, buildLargeSplit(&states[index], receipt.MaxOutputs))
-		}
-		_, request := n.signItems(destination, items...)
-		selector := receipt.ItemSelector{Order: &request.Order}
-		for index, state := range states {
-			export := buildExport(request, state)
-			export.Order = selector.SelectItems([]int{index})
-			n.enqueueForgery(liar, issuer, export)
-			n.deliverMessages()
-			if n.nodes[issuer].IsRegistered(state.Digest()) {
-				t.Fatalf("rules version %d: the Export of item %d did not apply", rulesVersion, index)
-			}
+	n := newBudgetedNetwork(t, 3)
+	states := n.settleOrder(liar, n.issueStates(issuer, itemCount))
+	var items []receipt.Item
+	for index := range states {
+		items = append(items, buildLargeSplit(&states[index], receipt.MaxOutputs))
+	}
+	order := n.buildOrder(destination, states, items...)
+	selector := receipt.ItemSelector{Order: &order.request.Order}
+	for index, state := range states {
+		export := order.buildExport(state)
+		export.Order = selector.SelectItems([]int{index})
+		n.enqueueForgery(liar, issuer, export)
+		n.deliverMessages()
+		if n.nodes[issuer].IsRegistered(&state) {
+			t.Fatalf("the Export of item %d did not apply", index)
 		}
 	}
 }
@@ -59,8 +45,7 @@ func (n *network) forgeSplitOfAllIssuers(liar, destination label.LedgerID) *mess
 		state.Backing = append(state.Backing, receipt.Share{Issuer: issuer, Quantity: receipt.MaxOutputs})
 		output.Backing = append(output.Backing, receipt.Share{Issuer: issuer, Quantity: 1})
 	}
-	_, request := n.signItems(destination, receipt.NewSplit(&state, slices.Repeat([]receipt.Output{output}, receipt.MaxOutputs)))
-	return buildExport(request, state)
+	return n.buildOrder(destination, []receipt.State{state}, receipt.NewSplit(&state, slices.Repeat([]receipt.Output{output}, receipt.MaxOutputs))).buildExport(state)
 }
 
 func TestReturnsGoToKnownIssuersInBoundedBlocks(t *testing.T) {
@@ -75,7 +60,7 @@ func TestReturnsGoToKnownIssuersInBoundedBlocks(t *testing.T) {
 			t.Fatalf("ledger %d gets %d Returns, expected one only if it is among the %d in the manifest", receiver, len(returns), ledgerCount)
 		}
 	}
-	if count := n.nodes[victim].CountHeldExports(); count > 0 {
+	if count := n.nodes[victim].countHeldStatements(); count > 0 {
 		t.Errorf("%d Exports are still held, expected none", count)
 	}
 }
@@ -94,12 +79,11 @@ func TestReturnsCountTowardTheQuotaOfAFaultyLedger(t *testing.T) {
 	}
 }
 
-func TestRefusedExportIsNotPlanned(t *testing.T) {
+func TestRefusedExportHasNoOutputsComputed(t *testing.T) {
 	const victim, liar, copyCount, maxAllocatedBytes = 0, 1, 8, 32 << 20
 	n := newBudgetedNetwork(t, 2)
 	state := byzantine.InventState(liar, liar, receipt.PublicKey{1}, 0)
-	_, request := n.signItems(victim, buildLargeSplit(&state, receipt.MaxOutputs))
-	export := buildExport(request, state)
+	export := n.buildFastOrder(victim, []receipt.State{state}, buildLargeSplit(&state, receipt.MaxOutputs)).buildExport(state)
 	for edge := range label.MaxLedgers * label.MaxLedgers {
 		export.Labels[0].AddEdge(label.LedgerID(edge/label.MaxLedgers), label.LedgerID(edge%label.MaxLedgers))
 	}
@@ -116,33 +100,27 @@ func TestRefusedExportIsNotPlanned(t *testing.T) {
 	}
 }
 
-// Evaluations of the basket would use up the block's budget, and defer the transfer that follows the Confirms.
-func TestUnrelatedConfirmsCauseNoEvaluation(t *testing.T) {
-	const victim, liar, confirmCount = 0, 1, 300
-	n := newBudgetedNetwork(t, 2)
-	states := n.issueStates(liar, receipt.MaxInputs+1)
-	_, request := n.buildOrder(victim, states[1:])
-	orderID, request := n.signItems(victim, request.Order.Items...)
-	n.enqueueForgery(liar, victim, buildExport(request, states[1:]...))
-	enqueueConfirm := func(index int) {
-		transit := receipt.TransitDigest(states[1+index].Digest(), orderID, receipt.Position{Item: index})
-		n.enqueueForgery(liar, victim, &message.Message{Kind: message.KindConfirm, OrderID: orderID, Transit: transit})
+func (n *node) countHeldStatements() int {
+	return n.store.NewBlobTable("held_exports", block.HeldKeySize).Len()
+}
+
+// Evaluations of the basket would use up the block's budget, and defer the transfer that follows the ConfirmExports.
+func TestUnrelatedConfirmExportsCauseNoEvaluation(t *testing.T) {
+	const victim, liar, issuer, confirmCount = 0, 1, 2, 300
+	n := newNetwork(t, []proof.Policies{victim: proof.DefaultPolicies(), issuer: {}}, label.NewSet(liar), 0)
+	basket := n.buildFastOrder(victim, n.settleOrder(liar, n.issueStates(issuer, receipt.MaxInputs)))
+	n.blocked[route{issuer, victim}] = true
+	n.runOrder(basket)
+	for range confirmCount {
+		n.enqueueForgery(liar, victim, &message.Message{Kind: message.KindConfirmExport, OrderID: basket.id})
 	}
-	for index := 1; index < receipt.MaxInputs; index++ {
-		enqueueConfirm(index)
-	}
-	for index := range confirmCount {
-		n.enqueueForgery(liar, victim, &message.Message{Kind: message.KindConfirm, OrderID: orderID, Transit: states[index].Digest()})
-		n.enqueueForgery(liar, victim, &message.Message{Kind: message.KindConfirmExport, OrderID: orderID, Source: liar, InputCount: 1 + index})
-	}
-	_, transfer := n.buildOrder(victim, states[:1])
-	n.requireNoError(n.submitRequest(liar, transfer, true))
+	n.submitOrder(n.buildOrder(victim, n.issueStates(liar, 1)))
 	counts := n.countEvents()
 	for expected := 1; expected <= 2; expected++ {
 		n.deliverMessages()
 		if counts[message.EventSettled] != expected {
 			t.Fatalf("event counts are %v, expected %d settlements", counts, expected)
 		}
-		enqueueConfirm(0)
+		clear(n.blocked)
 	}
 }

@@ -17,13 +17,13 @@ import (
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 var (
 	benchmarkReceiptCount = flag.Int("receipts", 1_000_000, "number of receipts of BenchmarkWorkload, at least 1000000")
 	benchmarkLedgerCount  = flag.Int("ledgers", 40, "number of ledgers of BenchmarkWorkload")
-	benchmarkRulesVersion = flag.Uint("rules", uint(ledger.LatestRulesVersion), "rules version of BenchmarkWorkload")
-	isBenchmarkFast       = flag.Bool("fast", false, "run BenchmarkWorkload without require_confirmed")
+	isBenchmarkFast       = flag.Bool("fast", false, "run BenchmarkWorkload with fast orders and without require_confirmed")
 )
 
 const (
@@ -93,7 +93,10 @@ func runWorkloadBenchmark(b *testing.B, mix workloadMix, roundSize int) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	w := newWorkload(b, slices.Repeat([]proof.Policies{{RequireConfirmed: !*isBenchmarkFast}}, *benchmarkLedgerCount))
-	w.mix, w.rulesVersion = mix, uint8(*benchmarkRulesVersion)
+	w.mix = mix
+	if *isBenchmarkFast {
+		w.mode = receipt.ModeFast
+	}
 	var outputBytes, messageCount, indexKeyCount int
 	bytesByKind := map[string]int{}
 	var output bufferedOutput

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -17,7 +16,7 @@ const maxBlockOutputBytes = 9 << 20
 // newBudgetedNetwork fails the test at a block that emits more than maxBlockOutputBytes.
 func newBudgetedNetwork(t *testing.T, ledgerCount int) *network {
 	n := newNetwork(t, make([]proof.Policies, ledgerCount), label.Set{}, 0)
-	clear(n.honest) // A soundness check after each block would dominate the test's duration.
+	n.disableSoundnessChecks()
 	n.onBlock = func(output *blockOutput) {
 		byteCount := 0
 		for _, sent := range output.messages {
@@ -33,25 +32,6 @@ func newBudgetedNetwork(t *testing.T, ledgerCount int) *network {
 	return n
 }
 
-// buildLargeSplit returns a split into outputCount outputs, of which all but the first have 1 mg of the first issuer.
-func buildLargeSplit(state *receipt.State, outputCount int) receipt.Item {
-	outputs := slices.Repeat([]receipt.Output{{Owner: state.Owner, Backing: receipt.Backing{{Issuer: state.Backing[0].Issuer, Quantity: 1}}}}, outputCount)
-	outputs[0].Backing = slices.Clone(state.Backing)
-	outputs[0].Backing[0].Quantity -= uint64(outputCount - 1)
-	return receipt.NewSplit(state, outputs)
-}
-
-func (n *network) signItems(destination label.LedgerID, items ...receipt.Item) (receipt.OrderID, *message.Request) {
-	return signOrder(&receipt.Order{Header: receipt.OrderHeader{Destination: destination, Deadline: n.now.Add(time.Minute)}, Items: items})
-}
-
-// countEvents returns the number of each kind of event from now on.
-func (n *network) countEvents() map[message.EventKind]int {
-	counts := map[message.EventKind]int{}
-	n.onEvent = func(_ label.LedgerID, event *message.Event) { counts[event.Kind]++ }
-	return counts
-}
-
 func TestLargeOrdersSettleInBoundedBlocks(t *testing.T) {
 	const issuer, source, destination, orderCount = 0, 1, 2, 120
 	for name, lastSender := range map[string]label.LedgerID{"confirmations last": issuer, "exports last": source} {
@@ -59,10 +39,7 @@ func TestLargeOrdersSettleInBoundedBlocks(t *testing.T) {
 			n := newBudgetedNetwork(t, 3)
 			states := n.settleOrder(source, n.issueStates(issuer, orderCount))
 			counts := n.countEvents()
-			for index := range states {
-				_, request := n.signItems(destination, buildLargeSplit(&states[index], receipt.MaxOutputs))
-				n.requireNoError(n.submitRequest(source, request, true))
-			}
+			n.submitLargeSplits(destination, states)
 			n.blocked[route{lastSender, destination}] = true
 			for range 2 {
 				n.deliverMessages()
@@ -82,8 +59,7 @@ func TestOrdersWithOneDeadlineExpireInBoundedBlocks(t *testing.T) {
 	states, unsubmitted := n.settleOrder(source, n.issueStates(issuer, orderCount)), n.issueStates(issuer, 1)[0]
 	counts := n.countEvents()
 	for index := range states {
-		_, request := n.signItems(destination, buildLargeSplit(&states[index], receipt.MaxOutputs-1), receipt.NewTransfer(&unsubmitted, unsubmitted.Owner))
-		n.requireNoError(n.submitRequest(source, request, true))
+		n.submitIncompleteSplit(destination, &states[index], &unsubmitted)
 	}
 	n.deliverMessages()
 	n.advanceTime(61*time.Second, label.Set{}, n.deliverMessages)
@@ -102,8 +78,7 @@ func TestRequestsPastTheBudgetAreLeftUndecided(t *testing.T) {
 	n := newBudgetedNetwork(t, 1)
 	var encoded [][]byte
 	for _, state := range n.issueStates(0, orderCount) {
-		_, request := n.signItems(0, buildLargeSplit(&state, receipt.MaxOutputs))
-		encoded = append(encoded, request.AppendTo(nil))
+		encoded = append(encoded, n.buildOrder(0, []receipt.State{state}, buildLargeSplit(&state, receipt.MaxOutputs)).request.AppendTo(nil))
 	}
 	counts, requests := n.countEvents(), n.nodes[0].PrepareRequests(encoded, true)
 	for range 5 {
@@ -121,16 +96,12 @@ func TestParkedChainAppliesInBoundedBlocks(t *testing.T) {
 	state := n.settleOrder(source, n.issueStates(issuer, 1))[0]
 	n.blocked[route{source, issuer}] = true
 	for range orderCount {
-		header := receipt.OrderHeader{Destination: holder, Deadline: n.now.Add(time.Minute), Mode: receipt.ModeFast}
-		orderID, request := signOrder(&receipt.Order{Header: header, Items: []receipt.Item{buildLargeSplit(&state, receipt.MaxOutputs)}})
-		n.requireNoError(n.submitRequest(state.Controller, request, true))
-		n.deliverMessages()
-		state = n.nodes[holder].ReadReceipt(receipt.DeriveID(orderID, receipt.Position{})).State
+		state = n.runOrder(n.buildFastOrder(holder, []receipt.State{state}, buildLargeSplit(&state, receipt.MaxOutputs)))[0]
 	}
-	n.blocked = map[route]bool{{issuer, holder}: true} // CopyWithoutSummaries is quadratic in the number of Confirms.
+	clear(n.blocked)
 	n.deliverMessages()
 	n.advanceTime(0, label.Set{}, n.deliverMessages)
-	if count := n.nodes[issuer].CountRecords().ParkedSteps; count > 0 || !n.nodes[issuer].IsRegistered(state.Digest()) {
+	if count := n.nodes[issuer].CountRecords().ParkedSteps; count > 0 || !n.nodes[issuer].IsRegistered(&state) {
 		t.Errorf("%d steps are parked, expected none and a registered last output", count)
 	}
 }
@@ -138,27 +109,14 @@ func TestParkedChainAppliesInBoundedBlocks(t *testing.T) {
 // submitLargeSplits submits a split of each of states to destination.
 func (n *network) submitLargeSplits(destination label.LedgerID, states []receipt.State) {
 	for index := range states {
-		_, request := n.signItems(destination, buildLargeSplit(&states[index], receipt.MaxOutputs))
-		n.requireNoError(n.submitRequest(states[index].Controller, request, true))
+		n.submitOrder(n.buildOrder(destination, states[index:][:1], buildLargeSplit(&states[index], receipt.MaxOutputs)))
 	}
 }
 
-func TestPendingOrdersSettleInBoundedBlocks(t *testing.T) {
-	const issuer, source, destination, orderCount = 0, 1, 2, 120
-	n := newBudgetedNetwork(t, 3)
-	n.settleOrder(destination, n.issueStates(issuer, 1)) // An issuer sends ConfirmExports only to a ledger that has announced its rules.
-	states := n.settleOrder(source, n.issueStates(issuer, orderCount))
-	counts := n.countEvents()
-	n.submitLargeSplits(destination, states)
-	n.blocked[route{issuer, destination}] = true
-	n.deliverMessages()
-	n.advanceTime(0, label.Set{}, n.deliverMessages)
-	clear(n.blocked)
-	n.deliverMessages()
-	n.advanceTime(0, label.Set{}, n.deliverMessages)
-	if counts[message.EventSettled] != orderCount {
-		t.Errorf("event counts are %v, expected %d settlements", counts, orderCount)
-	}
+// submitIncompleteSplit exports state under an order whose other input, unsubmitted, is at another source.
+func (n *network) submitIncompleteSplit(destination label.LedgerID, state, unsubmitted *receipt.State) {
+	order := n.buildOrder(destination, []receipt.State{*state, *unsubmitted}, buildLargeSplit(state, receipt.MaxOutputs-1), receipt.NewTransfer(unsubmitted, alice))
+	n.requireNoError(n.submitRequest(state.Controller, order.request, true))
 }
 
 func TestRestoresAreSentInBoundedBlocks(t *testing.T) {
@@ -183,7 +141,7 @@ func TestRestoresAreSentInBoundedBlocks(t *testing.T) {
 		t.Errorf("event counts are %v, expected %d restorations and no dispute", counts, orderCount)
 	}
 	for _, state := range states {
-		if view := n.nodes[source].ReadReceipt(state.ID); !view.Confirmed || !n.nodes[0].IsRegistered(view.State.Digest()) {
+		if view := n.nodes[source].ReadReceipt(state.ID); !view.Confirmed || !n.nodes[0].IsRegistered(&view.State) {
 			t.Fatalf("an input is %+v, expected it to be confirmed and registered", view)
 		}
 	}

@@ -34,24 +34,16 @@ func TestConfirmExportsInTheBlockOfTheirExport(t *testing.T) {
 		"after":              {[]label.LedgerID{source, firstIssuer, secondIssuer}, settled},
 		"before":             {[]label.LedgerID{firstIssuer, secondIssuer, source}, settled},
 		"one_is_missing":     {[]label.LedgerID{firstIssuer, source}, waiting},
-		"one_is_from_a_liar": {[]label.LedgerID{firstIssuer, source, liar}, ledger.RecordCounts{WaitingOrders: 1, EarlyConfirms: 1}},
+		"one_is_from_a_liar": {[]label.LedgerID{firstIssuer, source, liar}, waiting},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := newNetwork(t, slices.Repeat([]proof.Policies{{RequireConfirmed: true}}, 5), label.NewSet(liar), 0)
+			n := newNetwork(t, make([]proof.Policies, 5), label.NewSet(liar), 0)
 			states := slices.Concat(n.issueStates(firstIssuer, 1), n.issueStates(secondIssuer, 1))
 			states = n.settleOrder(source, states)
-			announcement := message.Message{Kind: message.KindAnnouncement, RulesVersion: ledger.LatestRulesVersion, Policy: n.nodes[destination].Policy()}
-			for _, issuer := range []label.LedgerID{firstIssuer, secondIssuer} {
-				n.enqueueMessage(destination, sentMessage{to: issuer, encoded: announcement.AppendTo(nil), sendTime: n.now})
-			}
-			n.deliverMessages()
-
 			for sender := range label.NewRangeSet(len(n.nodes)).All() {
 				n.blocked[route{sender, destination}] = true
 			}
-			_, request := n.buildOrder(destination, states)
-			n.requireNoError(n.submitRequest(source, request, true))
-			n.deliverMessages()
+			n.runOrder(n.buildOrder(destination, states))
 			n.queues[route{liar, destination}] = slices.Clone(n.queues[route{secondIssuer, destination}])
 			n.deliverInOneBlock(destination, test.senders)
 			if counts := n.nodes[destination].CountRecords(); counts != test.expected {

@@ -12,7 +12,7 @@ import (
 
 // formatMissedDisputes returns a script in which C misses the Disputes of two forgeries, one of B and one of secondForger.
 func formatMissedDisputes(secondForger, firstLabel, secondLabel string) string {
-	return fmt.Sprintf(`create-ledgers A B C D E F G dishonest=B,E
+	return fmt.Sprintf(`create-ledgers A B C D E F G dishonest=B,E mode=fast
 		issue-receipts real ledger=A
 		submit-order o1 transfer=real destination=D
 		define-state first backing=A10 controller=B
@@ -45,7 +45,7 @@ func TestForgeryWithAThirdLabelAwaitsItsIssuer(t *testing.T) {
 }
 
 func TestDetectionLimits(t *testing.T) {
-	const forgery = `create-ledgers A B C D E dishonest=B
+	const forgery = `create-ledgers A B C D E dishonest=B mode=fast
 		define-state fake backing=A10 controller=B
 		create-order f1 transfer=fake destination=C
 		forge-message Export f1 from=B to=C
@@ -67,7 +67,7 @@ func TestDetectionLimits(t *testing.T) {
 			deliver-messages
 			unblock-channels A>C
 			deliver-messages`, "D: Disputed part"},
-		"omitted_colluder": {`create-ledgers A B C D dishonest=B,C
+		"omitted_colluder": {`create-ledgers A B C D dishonest=B,C mode=fast
 			define-state first backing=A10 controller=B
 			create-order f1 transfer=first destination=C
 			forge-message Export f1 from=B to=C

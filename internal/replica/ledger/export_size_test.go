@@ -20,12 +20,12 @@ func TestEvidenceOfSavedExportsFitsInARequest(t *testing.T) {
 	}
 	for inputCount, expected := range map[int]message.Status{200: message.StatusActive, 256: message.StatusUnknown} {
 		n := newNetwork(t, make([]proof.Policies, ledgerCount), label.NewSet(liar), 0)
-		clear(n.honest) // A soundness check after each block would dominate the test's duration.
+		n.disableSoundnessChecks()
 		export := message.Message{Kind: message.KindExport}
 		for number := range uint64(inputCount) {
 			export.States, export.Labels = append(export.States, byzantine.InventState(liar, liar, receipt.PublicKey{2}, number)), append(export.Labels, completeGraph)
 		}
-		_, request := n.buildOrder(1, export.States)
+		request := n.buildFastOrder(1, export.States).request
 		export.Order.Order, export.Signatures = request.Order, request.Signatures
 		encoded := export.AppendTo(nil)
 		n.enqueueMessage(liar, sentMessage{to: 1, encoded: encoded, sendTime: n.now})

@@ -5,7 +5,6 @@ import (
 	"math"
 	"testing"
 
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/faults"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/label"
@@ -40,25 +39,21 @@ func newSignedDeclaration(accused label.LedgerID, signer signing.Signer) *proof.
 }
 
 func TestLargeInvalidStatementHidesNoLaterOne(t *testing.T) {
-	for _, firstRulesVersion := range []uint8{2, ledger.LatestRulesVersion} {
-		n, large := newProofNetwork(t), bytes.Repeat([]byte{byte(message.KindExport)}, message.MaxPayloadSize)
-		n.nodes[0].rulesVersion = firstRulesVersion
-		n.deliverFromLedger2(large)
-		n.nodes[0].rulesVersion = ledger.LatestRulesVersion
-		n.deliverFromLedger2(large)
-		if height := n.nodes[0].OldestNeededHeight(); height != math.MaxUint64 {
-			t.Errorf("the archive is pinned at height %d, expected no pin", height)
-		}
-		n.deliverFromLedger2(large[:1])
-		n.deliverFromLedger2(large)
-		var recordedHeight uint64
-		n.nodes[0].ScanInvalidStatements(func(_ label.LedgerID, height uint64) bool {
-			recordedHeight = height
-			return true
-		})
-		if pinnedHeight := n.nodes[0].OldestNeededHeight(); recordedHeight != 3 || pinnedHeight != 3 {
-			t.Errorf("recorded height is %d and pinned height is %d, expected 3", recordedHeight, pinnedHeight)
-		}
+	n, large := newProofNetwork(t), bytes.Repeat([]byte{byte(message.KindExport)}, message.MaxPayloadSize)
+	n.deliverFromLedger2(large)
+	n.deliverFromLedger2(large)
+	if height := n.nodes[0].OldestNeededHeight(); height != math.MaxUint64 {
+		t.Errorf("the archive is pinned at height %d, expected no pin", height)
+	}
+	n.deliverFromLedger2(large[:1])
+	n.deliverFromLedger2(large)
+	var recordedHeight uint64
+	n.nodes[0].ScanInvalidStatements(func(_ label.LedgerID, height uint64) bool {
+		recordedHeight = height
+		return true
+	})
+	if pinnedHeight := n.nodes[0].OldestNeededHeight(); recordedHeight != 3 || pinnedHeight != 3 {
+		t.Errorf("recorded height is %d and pinned height is %d, expected 3", recordedHeight, pinnedHeight)
 	}
 }
 
@@ -84,20 +79,16 @@ func TestFaultThatNeedsALaterManifestIsKept(t *testing.T) {
 }
 
 func TestFaultThatRulesVersion2DroppedIsForwardedAfterTheUpgrade(t *testing.T) {
-	for _, upgradeOrder := range [][]label.LedgerID{{0, 2}, {2, 0}} {
-		n, declaration := newProofNetwork(t), newSignedDeclaration(1, prooftest.Owner)
-		n.nodes[0].rulesVersion, n.nodes[2].rulesVersion = 2, 2
-		request := &message.Request{Kind: message.RequestDeclareFaulty, Payload: declaration.AppendTo(nil)}
-		n.addressRequest(2, request)
-		n.requireNoError(n.submitRequest(2, request, false))
-		n.deliverMessages()
-		for _, id := range upgradeOrder {
-			n.nodes[id].rulesVersion = ledger.LatestRulesVersion
-			n.executeBlock(id, nil, nil)
-			n.deliverMessages()
-		}
-		if !n.hasForwardedFault(declaration) {
-			t.Errorf("upgrade order %v: ledger 0 lacks the declaration", upgradeOrder)
-		}
+	n, declaration := newProofNetwork(t), newSignedDeclaration(1, prooftest.Owner)
+	n.nodes[0].rulesVersion, n.nodes[2].rulesVersion = 2, 2
+	request := &message.Request{Kind: message.RequestDeclareFaulty, Payload: declaration.AppendTo(nil)}
+	n.addressRequest(2, request)
+	n.requireNoError(n.submitRequest(2, request, false))
+	n.deliverMessages()
+	wasKept := n.hasForwardedFault(declaration)
+	n.upgradeLedgers()
+	n.deliverMessages()
+	if isKept := n.hasForwardedFault(declaration); wasKept || !isKept {
+		t.Errorf("ledger 0 has the declaration before the upgrade: %t, and after it: %t", wasKept, isKept)
 	}
 }

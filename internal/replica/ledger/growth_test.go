@@ -13,17 +13,17 @@ func TestGrowthCoversInputsOfPendingOrders(t *testing.T) {
 	const issuer, destination = 0, 1
 	n := newNetwork(t, make([]proof.Policies, 2), label.Set{}, 0)
 	states := n.issueStates(issuer, 1)
-	pendingID, pending := n.buildOrder(issuer, states)
-	outputs, err := receipt.ApplyOrder(pendingID, &pending.Order, states)
+	pending := n.buildOrder(issuer, states)
+	outputs, err := receipt.ApplyOrder(pending.id, &pending.request.Order, states)
 	n.requireNoError(err)
-	_, split := n.buildOrder(issuer, outputs, buildLargeSplit(&outputs[0], 2))
-	_, export := n.buildOrder(destination, outputs)
+	split := n.buildOrder(issuer, outputs, buildLargeSplit(&outputs[0], 2)).request
+	export := n.buildOrder(destination, outputs).request
 	for name, request := range map[string]*message.Request{"split": split, "export": export} {
 		if growth := n.nodes[issuer].ComputeGrowth(request.AppendTo(nil)); !growth.AddedIssuers.Contains(issuer) {
 			t.Errorf("the growth of the %s is %+v, expected it to name issuer %d", name, growth, issuer)
 		}
 	}
-	n.requireNoError(n.submitRequest(issuer, pending, true))
+	n.submitOrder(pending)
 	n.requireNoError(n.submitRequest(issuer, export, true))
 	if growth := n.nodes[issuer].ComputeGrowth(export.AppendTo(nil)); !growth.AddedIssuers.IsEmpty() {
 		t.Errorf("the growth of a retry is %+v, expected none", growth)

@@ -1,10 +1,8 @@
 package ledger_test
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -18,19 +16,11 @@ func TestOnlyTheCommittedOperatorKeySigns(t *testing.T) {
 	manifest.Version++
 	n.requireNoError(manifest.ApplyKeyChange(proof.NewKeyChange(networkID, 0, newOperator(0), replacement.PublicKey())))
 	manifest.Sign(symbolic.Signer(manifest.AuthorityKey))
-	n.nodes[0].rulesVersion = 1
-	n.issueStates(0, 1)
-	err := n.submitPayload(message.RequestUpdateManifest, manifest.Encode())
-	if !errors.Is(err, ledger.ErrRulesTooOld) || n.nodes[0].Manifest().Version == manifest.Version {
-		t.Fatalf("rules version 1: error is %v, expected %v and no update", err, ledger.ErrRulesTooOld)
-	}
-	n.nodes[0].rulesVersion = ledger.LatestRulesVersion
-	n.executeBlock(0, nil, nil)
 	n.requireNoError(n.submitPayload(message.RequestUpdateManifest, manifest.Encode()))
 	for expectedVersion, signer := range []symbolic.Signer{newOperator(0), replacement} {
 		request := &message.Request{Kind: message.RequestSetPolicy, Policy: message.Policy{Version: 1}}
 		request.OperatorSignature = signer.Sign(n.addressRequest(0, request))
-		err = n.submitRequest(0, request, false)
+		err := n.submitRequest(0, request, false)
 		version := int(n.nodes[0].Policy().Version)
 		if version != expectedVersion {
 			t.Errorf("policy version is %d after error %v, expected %d", version, err, expectedVersion)

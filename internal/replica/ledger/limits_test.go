@@ -15,7 +15,7 @@ func TestExportLabelEntryLimit(t *testing.T) {
 	// Each of receipt.MaxInputs labels names every issuer: 65,536 entries in all.
 	const issuerCount, source, otherIssuer, nonIssuer = 64, 0, 1, 64
 	n := newNetwork(t, make([]proof.Policies, issuerCount+1), label.Set{}, 0)
-	clear(n.honest) // A soundness check after each block would dominate the test's duration.
+	n.disableSoundnessChecks()
 	var states []receipt.State
 	output := receipt.Output{Owner: receipt.PublicKey{1}}
 	for issuer := range label.NewRangeSet(issuerCount).All() {
@@ -36,8 +36,7 @@ func TestExportLabelEntryLimit(t *testing.T) {
 	} {
 		var events []message.Event
 		n.onEvent = func(_ label.LedgerID, event *message.Event) { events = append(events, *event) }
-		_, request := n.buildOrder(test.destination, inputs)
-		n.requireNoError(n.submitRequest(source, request, true))
+		n.submitOrder(n.buildOrder(test.destination, inputs))
 		if len(events) != 1 || events[0].Kind != test.kind || events[0].Reason != test.reason {
 			t.Fatalf("the source has %d events, the first %v %v, expected %+v", len(events), events[0].Kind, events[0].Reason, test)
 		}

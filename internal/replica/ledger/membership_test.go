@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -15,7 +14,7 @@ import (
 
 // No keyring would accept a later epoch, so committing one would halt the ledger.
 func TestKeyChangePastLimitIsRejected(t *testing.T) {
-	s := &script{network: &network{t: t}, names: map[any]string{}}
+	s := newScript(t)
 	s.runCommand("create-ledgers", parseArguments(t, []string{"A"}))
 	for epoch := 1; epoch <= proof.MaxEpochs; epoch++ {
 		s.runCommand("change-keys", parseArguments(t, []string{"ledger=A", fmt.Sprint("epoch=", epoch)}))
@@ -27,17 +26,14 @@ func TestKeyChangePastLimitIsRejected(t *testing.T) {
 }
 
 func TestManifestCannotUndoARevocation(t *testing.T) {
-	for rulesVersion, expectedVersion := range map[uint8]uint64{2: 101, ledger.LatestRulesVersion: 100} {
-		n := newNetwork(t, make([]proof.Policies, 1), label.Set{}, 0)
-		n.nodes[0].rulesVersion = rulesVersion
-		manifest := n.nodes[0].Manifest().Clone()
-		for index, revoked := range [][]receipt.PublicKey{{{1}}, {{2}, {3}}} {
-			manifest.Version, manifest.RevokedClients = uint64(100+index), revoked
-			manifest.Sign(symbolic.Signer(manifest.AuthorityKey))
-			n.requireNoError(n.submitPayload(message.RequestUpdateManifest, manifest.Encode()))
-		}
-		if version := n.nodes[0].Manifest().Version; version != expectedVersion {
-			t.Errorf("under rules version %d, the manifest version is %d, expected %d", rulesVersion, version, expectedVersion)
-		}
+	n := newNetwork(t, make([]proof.Policies, 1), label.Set{}, 0)
+	manifest := n.nodes[0].Manifest().Clone()
+	for index, revoked := range [][]receipt.PublicKey{{{1}}, {{2}, {3}}} {
+		manifest.Version, manifest.RevokedClients = uint64(100+index), revoked
+		manifest.Sign(symbolic.Signer(manifest.AuthorityKey))
+		n.requireNoError(n.submitPayload(message.RequestUpdateManifest, manifest.Encode()))
+	}
+	if version := n.nodes[0].Manifest().Version; version != 100 {
+		t.Errorf("the manifest version is %d, expected 100", version)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/storage/overflow"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
-	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -21,10 +20,9 @@ func (n *network) useDiskOverflow(id label.LedgerID, memoryBytes int) (measureRe
 	const overflowPrefixSize = 8
 	spilled, err := overflow.New(n.t.TempDir())
 	n.requireNoError(err)
-	store := table.NewStore(table.Options{Overflow: spilled})
+	n.nodes[id] = newNode(id, n.nodes[id].Manifest(), memoryBytes, table.Options{Overflow: spilled})
+	store := n.nodes[id].store
 	n.t.Cleanup(func() { store.Close(); n.requireNoError(spilled.Close()) })
-	config := ledger.Config{ID: id, Genesis: newManifest(make([]proof.Policies, len(n.nodes))), ParkedStepMemoryBytes: memoryBytes}
-	n.nodes[id] = &node{Ledger: ledger.New(config, store, symbolic.Verifier{}), store: store}
 	n.honest[id] = n.nodes[id].Ledger
 	return func() int64 {
 		size := store.SizeBytes()
@@ -51,17 +49,16 @@ func TestMessageFloodUsesBoundedMemory(t *testing.T) {
 			byzantine.InventState(liar, liar, receipt.PublicKey{2}, number),
 			byzantine.InventState(issuer, liar, receipt.PublicKey{2}, floodSize+number),
 		}
-		_, request := n.buildOrder(victim, states)
-		request.Order.Header.Deadline = n.now.Add(time.Minute + time.Duration(number*7%floodSize)*time.Second)
-		orderID, request := signOrder(&request.Order)
-		confirm := message.Message{Kind: message.KindConfirm, OrderID: orderID, ReceiptID: states[0].ID, Transit: states[0].Digest()}
-		flood = append(flood, confirm.AppendTo(nil), byzantine.ForgeStatement(message.KindExport, request, states[:1], label.NewSet(victim)).Encoded)
+		order := n.buildOrderWithHeader(receipt.OrderHeader{Destination: victim, Deadline: n.now.Add(time.Minute + time.Duration(number*7%floodSize)*time.Second)}, states)
+		// The order of the ConfirmExport has no Export at all.
+		confirm := message.Message{Kind: message.KindConfirmExport, OrderID: receipt.NewOrderID(order.id.Deadline(), states[0].Digest())}
+		flood = append(flood, confirm.AppendTo(nil), order.buildExport(states[0]).AppendTo(nil))
 		if number%2 == 0 {
-			decline := message.Message{Kind: message.KindDecline, Order: receipt.PartialOrder{Order: request.Order}, Reason: message.ReasonExpired}
+			decline := message.Message{Kind: message.KindDecline, Order: receipt.PartialOrder{Order: order.request.Order}, Reason: message.ReasonExpired}
 			flood = append(flood, decline.AppendTo(nil))
 		}
 	}
-	// The second pass must find the spilled records, and so change nothing.
+	// The second pass must find the spilled records, and so add none. Each repeated Export of a refused order is returned.
 	for pass := range 2 {
 		for index, encoded := range flood {
 			n.enqueueMessage(liar, sentMessage{to: victim, encoded: encoded, sendTime: n.now})
@@ -69,9 +66,10 @@ func TestMessageFloodUsesBoundedMemory(t *testing.T) {
 				n.deliverMessages()
 			}
 		}
-		expected := ledger.RecordCounts{WaitingOrders: floodSize, EarlyConfirms: floodSize, Decisions: floodSize / 2}
-		if counts, returnCount := n.nodes[victim].CountRecords(), len(n.queues[route{victim, liar}]); counts != expected || returnCount != floodSize/2 {
-			t.Fatalf("pass %d: records are %+v with %d Returns, expected %+v with %d", pass, counts, returnCount, expected, floodSize/2)
+		expected := ledger.RecordCounts{WaitingOrders: floodSize + floodSize/2, Decisions: floodSize / 2}
+		expectedReturnCount := (pass + 1) * floodSize / 2
+		if counts, returnCount := n.nodes[victim].CountRecords(), len(n.queues[route{victim, liar}]); counts != expected || returnCount != expectedReturnCount {
+			t.Fatalf("pass %d: records are %+v with %d Returns, expected %+v with %d", pass, counts, returnCount, expected, expectedReturnCount)
 		}
 		if size := measureResidentBytes(); size > maxResidentBytes {
 			t.Fatalf("pass %d: tables have %d bytes in memory, expected at most %d", pass, size, maxResidentBytes)
@@ -88,7 +86,7 @@ func TestMessageFloodUsesBoundedMemory(t *testing.T) {
 	n.enqueueMessage(liar, sentMessage{to: victim, encoded: (&message.Message{Kind: message.KindTick}).AppendTo(nil), sendTime: n.now})
 	n.deliverMessages()
 	n.advanceTime(2*message.MaxLifetime, label.Set{}, n.deliverMessages)
-	if counts, returnCount := n.nodes[victim].CountRecords(), len(n.queues[route{victim, liar}]); counts != (ledger.RecordCounts{Receipts: 1}) || returnCount != floodSize {
-		t.Errorf("after pruning, records are %+v with %d Returns, expected 1 receipt and %d Returns", counts, returnCount, floodSize)
+	if counts, returnCount := n.nodes[victim].CountRecords(), len(n.queues[route{victim, liar}]); counts != (ledger.RecordCounts{Receipts: 1}) || returnCount != 3*floodSize/2 {
+		t.Errorf("after pruning, records are %+v with %d Returns, expected 1 receipt and %d Returns", counts, returnCount, 3*floodSize/2)
 	}
 }

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"crypto/sha256"
 	"flag"
 	"math"
 	"math/rand/v2"
@@ -17,55 +16,55 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-const pinnedMutationSeedCount = 30
+var mutationSeedCount = flag.Uint64("mutation-seeds", 20, "number of seeds of TestMutatedMessagesExecuteDeterministically")
 
-var mutationSeedCount = flag.Uint64("mutation-seeds", pinnedMutationSeedCount, "number of seeds of TestMutatedMessagesMatchReleasedRules")
-
-// TestMutatedMessagesMatchReleasedRules executes altered copies of each message of a
-// random schedule, with and without their summaries, and rolls them back. Both ways
-// share their parsing and hashing, so the released rules' results are the reference for those.
-func TestMutatedMessagesMatchReleasedRules(t *testing.T) {
-	results, blockCount := resultHash{sha256.New()}, 0
+// TestMutatedMessagesExecuteDeterministically executes altered copies of each message of a random schedule twice,
+// and rolls them back. None may panic, make the receiver send evidence against itself, or affect a later block.
+func TestMutatedMessagesExecuteDeterministically(t *testing.T) {
+	t.Parallel()
 	for seed := range *mutationSeedCount {
-		s, random := newSchedule(t, seed, 0), rand.New(rand.NewPCG(seed, 1))
+		s, random := newSchedule(t, seed, ledger.LatestRulesVersion), rand.New(rand.NewPCG(seed, 1))
+		recordMessage := s.onMessage
 		s.onMessage = func(from label.LedgerID, sent sentMessage) {
+			recordMessage(from, sent)
 			for range 10 {
 				mutated := mutateMessage(random, from, sent.encoded)
 				other := label.LedgerID(random.IntN(len(s.nodes)))
 				channel := drawElement(random, route{from, sent.to}, route{from, sent.to}, route{from, sent.to}, route{other, sent.to}, route{from, other})
 				if channel.from != channel.to {
-					results.addBlock(s.executeAndRollBack(channel, sent.sendTime, mutated, sent.encoded, mutated))
-					blockCount++
+					s.executeAndRollBack(channel, sent.sendTime, mutated, sent.encoded, mutated)
 				}
 			}
 		}
 		for range scheduleStepCount {
 			s.runStep()
 		}
-		s.deliverMessages()
-	}
-	t.Logf("%d blocks have the digest %x", blockCount, results.Sum(nil))
-	if *mutationSeedCount == pinnedMutationSeedCount {
-		results.requireDigest(t, "2c0a9dc490a249457fc0f43ac880f48d4e7f688c64c74bee0bcefbc9fa05d713")
+		s.finishAndCheck()
 	}
 }
 
-func (n *network) executeAndRollBack(channel route, sendTime receipt.Timestamp, messages ...[]byte) *blockOutput {
+func (n *network) executeAndRollBack(channel route, sendTime receipt.Timestamp, messages ...[]byte) {
 	target := n.nodes[channel.to]
 	batches := []ledger.PreparedBatch{{Sender: channel.from, SendTime: sendTime, SenderHeight: n.nodes[channel.from].height, Encoded: messages}}
 	target.PrepareBatches(batches)
 	defer batches[0].Release()
-	execute := func(batches []ledger.PreparedBatch) *blockOutput {
+	execute := func() *blockOutput {
 		defer target.store.Rollback()
-		output, err := target.executeUncommitted(ledger.BlockContext{Height: target.height + 1, Time: n.getBlockTime(channel.to)}, nil, batches)
+		block := ledger.BlockContext{Height: target.height + 1, Time: n.getBlockTime(channel.to), RulesVersion: ledger.LatestRulesVersion}
+		output, err := target.executeUncommitted(block, nil, batches)
 		n.requireNoError(err)
 		return output
 	}
-	output := execute(batches)
-	if !reflect.DeepEqual(output, execute(ledger.CopyWithoutSummaries(batches))) {
-		n.t.Fatalf("messages %x on channel %v have different effects with summaries", messages, channel)
+	output := execute()
+	if !reflect.DeepEqual(output, execute()) {
+		n.t.Fatalf("messages %x on channel %v have different effects after a rollback", messages, channel)
 	}
-	return output
+	for _, sent := range output.messages {
+		parsed, err := transition.ParseStatement(networkID, channel.to, sent.encoded)
+		if err != nil || slices.ContainsFunc(parsed.Steps, func(step transition.Step) bool { return step.Err != nil }) {
+			n.t.Fatalf("messages %x on channel %v cause the invalid %v %x (%v)", messages, channel, parsed.Kind, sent.encoded, err)
+		}
+	}
 }
 
 func mutateMessage(random *rand.Rand, author label.LedgerID, encoded []byte) []byte {
@@ -77,7 +76,7 @@ func mutateMessage(random *rand.Rand, author label.LedgerID, encoded []byte) []b
 	mutated, offset := slices.Clone(encoded), random.IntN(len(encoded))
 	switch random.IntN(6) {
 	case 0:
-		mutated[0] = byte(random.IntN(16))
+		mutated[0] = byte(random.IntN(int(message.KindRecovered) + 2))
 	case 1: // a padded varint
 		return slices.Replace(mutated, offset, offset+1, mutated[offset]|0x80, 0)
 	case 2:
@@ -113,12 +112,19 @@ func mutateStatement(random *rand.Rand, m *message.Message) {
 			header.Trusted = label.NewRangeSet(5).Subtract(label.NewSet(other))
 		case 7:
 			header.Reference = strings.Repeat("r", drawElement(random, 0, 128, 256, 257))
+		case 8:
+			header.Mode ^= 1
+		case 9:
+			state.Terms = &receipt.Terms{Warrant: "W-1"}
 		}
 	}
 	if item := &m.Order.Items[0]; len(m.Order.Items) == 1 && item.Type == receipt.Transfer {
 		item.Inputs[0] = state.AsInput()
-		if _, signed := signOrder(&m.Order.Order); len(m.Signatures) > 0 {
-			m.Signatures = signed.Signatures
+		if random.IntN(4) > 0 {
+			m.Order.SetIssuers(m.States)
+		}
+		if len(m.Signatures) > 0 {
+			m.Signatures = signOrder(&m.Order.Order, nil).request.Signatures
 		}
 	}
 	switch choice := random.IntN(12); {

@@ -11,6 +11,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/legacy"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
@@ -21,9 +22,10 @@ import (
 )
 
 var (
-	startTime = receipt.NewTimestamp(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))
-	authority = symbolic.NewSigner("authority")
-	networkID = receipt.NetworkID{1}
+	alice, bob = receipt.PublicKey{1}, receipt.PublicKey{2}
+	startTime  = receipt.NewTimestamp(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))
+	authority  = symbolic.NewSigner("authority")
+	networkID  = receipt.NetworkID{1}
 )
 
 func newOperator(id label.LedgerID) symbolic.Signer {
@@ -56,6 +58,7 @@ type blockOutput struct {
 	messages    []sentMessage
 	events      [][]byte
 	indexKeys   []uint64
+	ownerKeys   []uint64
 	writeDigest [32]byte
 }
 
@@ -67,6 +70,8 @@ func (o *blockOutput) AddIndexKey(key uint64)   { o.indexKeys = append(o.indexKe
 
 type node struct {
 	*ledger.Ledger
+	// earlier executes the blocks before and including the upgrade block, if a test has lowered rulesVersion.
+	earlier      *legacy.Ledger
 	store        *table.Store
 	height       uint64
 	clockOffset  time.Duration
@@ -74,30 +79,61 @@ type node struct {
 	unresponsive label.Set
 	rulesVersion uint8
 	recorded     *recordedLedger
+	// lastEvents are those of the last committed block.
+	lastEvents []message.Event
 }
 
-func newNode(id label.LedgerID, genesis *proof.Manifest, memoryBytes int) *node {
-	store := table.NewStore(table.Options{Version1Names: ledger.ListVersion1Tables()})
+func newNode(id label.LedgerID, genesis *proof.Manifest, memoryBytes int, options table.Options) *node {
+	store := table.NewStore(options)
 	created := ledger.New(ledger.Config{
 		ID: id, Genesis: genesis, Keyring: proof.NewKeyring(genesis, symbolic.Verifier{}),
 		TombstoneMemoryBytes: memoryBytes, ParkedStepMemoryBytes: memoryBytes,
 	}, store, symbolic.Verifier{})
-	return &node{Ledger: created, store: store, rulesVersion: ledger.LatestRulesVersion}
+	earlier := legacy.New(legacy.Config{
+		ID: id, Genesis: genesis, TombstoneMemoryBytes: memoryBytes, ParkedStepMemoryBytes: memoryBytes,
+		RunParallel: func(count int, work func(int)) {
+			for index := range count {
+				work(index)
+			}
+		},
+	}, store, symbolic.Verifier{})
+	return &node{Ledger: created, earlier: earlier, store: store, rulesVersion: ledger.LatestRulesVersion}
 }
+
+func (n *node) runsEarlierRules() bool { return n.rulesVersion < ledger.LatestRulesVersion }
 
 // executeUncommitted leaves the block's transaction open.
 func (n *node) executeUncommitted(block ledger.BlockContext, requests []ledger.PreparedRequest, batches []ledger.PreparedBatch) (_ *blockOutput, err error) {
 	output := new(blockOutput)
-	n.store.BeginVersion1()
-	n.ExecuteBlock(block, requests, batches, output)
+	n.store.Begin()
+	if isUpgrade := block.Height > 1 && n.RulesVersion() < ledger.LatestRulesVersion; isUpgrade || block.RulesVersion < ledger.LatestRulesVersion {
+		output.ownerKeys = n.earlier.ExecuteBlock(newEarlierBlock(block, requests, batches), output)
+		n.store.InvalidateCaches()
+	} else {
+		n.ExecuteBlock(block, requests, batches, output)
+		output.ownerKeys = n.CopyOwnerKeys()
+	}
 	output.writeDigest, err = n.store.WriteDigest()
 	return output, err
+}
+
+func newEarlierBlock(block ledger.BlockContext, requests []ledger.PreparedRequest, batches []ledger.PreparedBatch) legacy.Block {
+	converted := legacy.Block{Height: block.Height, Time: block.Time, Unresponsive: block.Unresponsive, RulesVersion: block.RulesVersion}
+	for index := range requests {
+		if requests[index].Err == nil {
+			converted.Requests = append(converted.Requests, requests[index].Encoded)
+		}
+	}
+	for _, batch := range batches {
+		converted.Batches = append(converted.Batches, legacy.Batch{Sender: batch.Sender, SendTime: batch.SendTime, SenderHeight: batch.SenderHeight, Encoded: batch.Encoded})
+	}
+	return converted
 }
 
 type route struct{ from, to label.LedgerID }
 
 // network joins ledgers by FIFO queues, without consensus. It executes every
-// block with its summaries and, after a rollback, without them. It checks soundness after each.
+// block twice, with a rollback in between, and checks soundness after each.
 type network struct {
 	t         testing.TB
 	now       receipt.Timestamp
@@ -109,8 +145,6 @@ type network struct {
 	onEvent   func(at label.LedgerID, event *message.Event)
 	onMessage func(from label.LedgerID, sent sentMessage)
 	onBlock   func(output *blockOutput)
-	// archives is nil unless a test needs the committed blocks.
-	archives map[label.LedgerID][]archivedBlock
 }
 
 func newNetwork(t testing.TB, policies []proof.Policies, dishonest label.Set, memoryBytes int) *network {
@@ -128,7 +162,7 @@ func newNetwork(t testing.TB, policies []proof.Policies, dishonest label.Set, me
 
 func (n *network) addLedger(genesis *proof.Manifest, isHonest bool, memoryBytes int) {
 	id := label.LedgerID(len(n.nodes))
-	created := newNode(id, genesis, memoryBytes)
+	created := newNode(id, genesis, memoryBytes, table.Options{})
 	created.recorded = maybeStartRecording(n.t.Name(), id, genesis, memoryBytes)
 	n.t.Cleanup(created.store.Close)
 	n.nodes = append(n.nodes, created)
@@ -136,6 +170,9 @@ func (n *network) addLedger(genesis *proof.Manifest, isHonest bool, memoryBytes 
 		n.honest[id] = created.Ledger
 	}
 }
+
+// disableSoundnessChecks is for a test whose duration they would dominate.
+func (n *network) disableSoundnessChecks() { clear(n.honest) }
 
 func (n *network) requireNoError(err error) {
 	if err != nil {
@@ -152,27 +189,25 @@ func (n *network) executeBlock(id label.LedgerID, requests []ledger.PreparedRequ
 	target := n.nodes[id]
 	target.height, target.blockTime = target.height+1, n.getBlockTime(id)
 	block := ledger.BlockContext{Height: target.height, Time: target.blockTime, Unresponsive: target.unresponsive, RulesVersion: target.rulesVersion}
-	execute := func(requests []ledger.PreparedRequest, batches []ledger.PreparedBatch) *blockOutput {
+	execute := func() *blockOutput {
 		output, err := target.executeUncommitted(block, requests, batches)
 		n.requireNoError(err)
 		return output
 	}
-	reverted := execute(requests, batches)
+	reverted := execute()
 	target.store.Rollback()
-	output := execute(requests, ledger.CopyWithoutSummaries(batches))
+	output := execute()
 	n.requireNoError(target.store.Commit())
 	if !reflect.DeepEqual(reverted, output) {
-		n.t.Errorf("ledger %d, height %d: the block has different effects with summaries or after a rollback", id, target.height)
+		n.t.Errorf("ledger %d, height %d: the block has different effects after a rollback", id, target.height)
 	}
 	n.onBlock(output)
 	target.recorded.addBlock(block, requests, batches, output)
-	if n.archives != nil {
-		n.archives[id] = append(n.archives[id], newArchivedBlock(block.Time, requests, batches, output))
-	}
 	for _, sent := range output.messages {
 		sent.sendTime = block.Time
 		n.enqueueMessage(id, sent)
 	}
+	target.lastEvents = nil
 	for _, encoded := range output.events {
 		event, err := message.ParseEvent(encoded)
 		n.requireNoError(err)
@@ -182,6 +217,7 @@ func (n *network) executeBlock(id label.LedgerID, requests []ledger.PreparedRequ
 		if event.Kind == message.EventReclaimed {
 			n.checker.RecordReclaim(&event)
 		}
+		target.lastEvents = append(target.lastEvents, event)
 		n.onEvent(id, &event)
 	}
 	n.checkOwnerKeys(target, requests, output)
@@ -200,12 +236,19 @@ func (n *network) checkOwnerKeys(target *node, requests []ledger.PreparedRequest
 	for _, event := range output.events {
 		events = codec.AppendBytes(events, event)
 	}
-	actual, expected := target.CopyOwnerKeys(), archive.AppendOwnerKeys(nil, decided, events)
+	actual, expected := slices.Clone(output.ownerKeys), archive.AppendOwnerKeys(nil, decided, events)
 	slices.Sort(actual)
 	slices.Sort(expected)
 	if !slices.Equal(slices.Compact(actual), slices.Compact(expected)) {
 		n.t.Errorf("height %d: owner keys are %x, expected %x", target.height, actual, expected)
 	}
+}
+
+// upgradeLedger executes the upgrade block of a ledger with earlier rules, and its first block under the latest ones.
+func (n *network) upgradeLedger(id label.LedgerID) {
+	n.nodes[id].rulesVersion = ledger.LatestRulesVersion
+	n.executeBlock(id, nil, nil)
+	n.executeBlock(id, nil, nil)
 }
 
 func (n *network) enqueueMessage(from label.LedgerID, sent sentMessage) {
@@ -226,15 +269,6 @@ func (n *network) addressRequest(id label.LedgerID, request *message.Request) re
 	requestID := request.ComputeID(networkID)
 	request.OperatorSignature = newOperator(id).Sign(requestID)
 	return requestID
-}
-
-// signOrder returns the request for order with the signatures of all its owners.
-func signOrder(order *receipt.Order) (receipt.OrderID, *message.Request) {
-	orderID, request := order.ComputeID(networkID), &message.Request{Kind: message.RequestOrder, Order: *order}
-	for _, owner := range order.AppendOwners(nil) {
-		request.Signatures = append(request.Signatures, message.OwnerSignature{Owner: owner, Signature: symbolic.Signer(owner).Sign(orderID)})
-	}
-	return orderID, request
 }
 
 // deliverRoute applies the first count messages of a channel in one block.

@@ -2,40 +2,33 @@ package ledger_test
 
 import (
 	"testing"
-	"time"
 
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 func TestRelaxedPolicySettlesBacklogInBoundedBlocks(t *testing.T) {
-	const issuer, source, destination, basketSize = 0, 1, 2, 500
-	n := newNetwork(t, []proof.Policies{destination: proof.DefaultPolicies()}, label.Set{}, 0)
-	var orders [][]byte
-	for len(orders) <= ledger.MaxScannedWaitingOrders {
-		for _, state := range n.settleOrder(source, n.issueStates(issuer, basketSize)) {
-			_, request := n.buildOrder(destination, []receipt.State{state})
-			orders = append(orders, request.AppendTo(nil))
-		}
+	const issuer, source, destination, orderCount = 0, 1, 2, 120
+	n := newBudgetedNetwork(t, 3)
+	setPolicy := func(policy message.Policy) {
+		request := &message.Request{Kind: message.RequestSetPolicy, Policy: policy}
+		n.addressRequest(destination, request)
+		n.requireNoError(n.submitRequest(destination, request, true))
 	}
-	requireSavedCount := func(expected int) {
-		t.Helper()
-		if actual := n.nodes[destination].CountRecords().Receipts; actual != expected {
-			t.Fatalf("the destination has %d receipts, expected %d", actual, expected)
-		}
-	}
+	setPolicy(message.Policy{Version: 1, RequireConfirmed: true})
+	states := n.settleOrder(source, n.issueStates(issuer, orderCount))
+	counts := n.countEvents()
 	n.blocked[route{issuer, destination}] = true
-	n.executeBlock(source, n.nodes[source].PrepareRequests(orders, true), nil)
-	n.deliverMessages()
-	requireSavedCount(0)
-
-	relaxation := &message.Request{Kind: message.RequestSetPolicy, Policy: message.Policy{Version: 1}}
-	n.addressRequest(destination, relaxation)
-	n.requireNoError(n.submitRequest(destination, relaxation, true))
-	requireSavedCount(ledger.MaxScannedWaitingOrders)
-	n.advanceTime(time.Second, label.Set{}, n.deliverMessages)
-	requireSavedCount(len(orders))
+	for index := range states {
+		n.runOrder(n.buildFastOrder(destination, states[index:][:1], buildLargeSplit(&states[index], receipt.MaxOutputs)))
+	}
+	if counts[message.EventSettled] > 0 {
+		t.Fatalf("event counts are %v before the change, expected no settlement", counts)
+	}
+	setPolicy(message.Policy{Version: 2})
+	n.advanceTime(0, label.Set{}, func() {})
+	if counts[message.EventSettled] != orderCount {
+		t.Errorf("event counts are %v, expected %d settlements", counts, orderCount)
+	}
 }

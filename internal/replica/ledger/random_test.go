@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/transition"
+	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
@@ -22,16 +23,18 @@ import (
 
 var scheduleCount = flag.Uint64("schedules", 150, "number of seeds of TestRandomSchedules")
 
-const scheduleStepCount = 250
+const (
+	scheduleStepCount = 250
+	// earlierConfirmExport no longer decodes, but can be in transit at an upgrade.
+	earlierConfirmExport = message.KindSealed - 1
+)
 
 // schedule runs random orders, lies, relays, deliveries and delays.
 type schedule struct {
 	*network
-	firstRulesVersion uint8
-
 	random *rand.Rand
 	liars  []label.LedgerID
-	orders []*scriptOrder
+	orders []*testOrder
 	// statements are those that any ledger has received, and so could prove.
 	statements []*transition.Statement
 	outcomes   map[receipt.OrderID]message.EventKind
@@ -42,6 +45,7 @@ type schedule struct {
 func TestRandomSchedules(t *testing.T) {
 	for seed := range *scheduleCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			s := newSchedule(t, seed, ledger.LatestRulesVersion)
 			for range scheduleStepCount {
 				s.runStep()
@@ -52,25 +56,26 @@ func TestRandomSchedules(t *testing.T) {
 	}
 }
 
-// TestRandomSchedulesUnderRequireConfirmed starts all ledgers with that policy. An odd seed runs twice,
-// from rules version 1 and from 2, and each ledger upgrades at a random step, while orders are open.
-func TestRandomSchedulesUnderRequireConfirmed(t *testing.T) {
+// TestRandomSchedulesAcrossAnUpgrade upgrades all ledgers from earlier rules, while orders are open and messages in transit.
+func TestRandomSchedulesAcrossAnUpgrade(t *testing.T) {
 	for seed := range *scheduleCount {
-		for _, rulesVersion := range [][]uint8{{ledger.LatestRulesVersion}, {1, 2}}[seed%2] {
-			t.Run(fmt.Sprint(seed, "/rules_", rulesVersion), func(t *testing.T) {
-				s := newScheduleWithPolicy(t, seed, rulesVersion, 1)
-				for range scheduleStepCount {
-					s.runStep()
-					if s.drawOneIn(10) {
-						s.nodes[s.drawLedger()].rulesVersion = ledger.LatestRulesVersion
-					}
-					if seed%2 == 0 {
-						s.maybeChangePolicy()
-					}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSchedule(t, seed, uint8(1+seed/3%3))
+			for step := range scheduleStepCount {
+				if step == scheduleStepCount/2 {
+					s.upgradeLedgers()
 				}
-				s.finishAndCheck()
-			})
-		}
+				s.runStep()
+			}
+			s.finishAndCheck()
+		})
+	}
+}
+
+func (n *network) upgradeLedgers() {
+	for id := range label.NewRangeSet(len(n.nodes)).All() {
+		n.upgradeLedger(id)
 	}
 }
 
@@ -85,19 +90,13 @@ func (s *schedule) finishAndCheck() {
 }
 
 func newSchedule(t *testing.T, seed uint64, rulesVersion uint8) *schedule {
-	return newScheduleWithPolicy(t, seed, rulesVersion, 5)
-}
-
-// newScheduleWithPolicy gives require_confirmed to one in confirmedPeriod ledgers.
-func newScheduleWithPolicy(t *testing.T, seed uint64, rulesVersion uint8, confirmedPeriod int) *schedule {
-	s := &schedule{random: rand.New(rand.NewPCG(seed, 0)), outcomes: map[receipt.OrderID]message.EventKind{}, firstRulesVersion: rulesVersion}
+	s := &schedule{random: rand.New(rand.NewPCG(seed, 0)), outcomes: map[receipt.OrderID]message.EventKind{}}
 	policies := make([]proof.Policies, 4+s.random.IntN(2))
 	for index := range policies {
-		policies[index] = proof.Policies{ManualEndorsement: s.drawOneIn(4), RequireConfirmed: s.drawOneIn(confirmedPeriod)}
+		policies[index] = proof.Policies{ManualEndorsement: s.drawOneIn(4), RequireConfirmed: s.drawOneIn(drawElement(s.random, 1, 5, 5))}
 	}
 	s.liars = label.NewRangeSet(int(seed % 3)).Members()
 	s.network = newNetwork(t, policies, label.NewSet(s.liars...), drawElement(s.random, 0, 256))
-	s.archives = map[label.LedgerID][]archivedBlock{}
 	s.onEvent = func(at label.LedgerID, event *message.Event) {
 		if event.Kind == message.EventSettled || event.Kind == message.EventRefused {
 			if previous := s.outcomes[event.ID]; previous == message.EventSettled || (previous != 0 && previous != event.Kind) {
@@ -108,7 +107,7 @@ func newScheduleWithPolicy(t *testing.T, seed uint64, rulesVersion uint8, confir
 	}
 	s.onMessage = func(from label.LedgerID, sent sentMessage) {
 		parsed, err := transition.ParseStatement(networkID, from, sent.encoded)
-		if s.honest[from] != nil {
+		if s.honest[from] != nil && wire.PeekKind(sent.encoded) != earlierConfirmExport {
 			s.requireNoError(err)
 		}
 		if err == nil && (parsed.Kind.IsStatement() || parsed.Kind == message.KindSettleNotice) {
@@ -135,10 +134,7 @@ func (s *schedule) runStep() {
 	switch choice := s.random.IntN(100); {
 	case choice < 20:
 		if states := s.drawActiveStates(drawElement(s.random, 1, 1, 1, 2, 3)); len(states) > 0 {
-			request := s.drawOrder(states, true).request
-			for source := range request.Order.Sources().All() {
-				s.requireNoError(s.submitRequest(source, request, true))
-			}
+			s.submitOrder(s.drawOrder(states, true))
 		}
 	case choice < 35 && len(s.liars) > 0 && len(s.orders) > 0:
 		s.sendLie(drawElement(s.random, s.liars...))
@@ -194,7 +190,7 @@ func (s *schedule) drawActiveStates(count int) (states []receipt.State) {
 	return states
 }
 
-func (s *schedule) drawOrder(states []receipt.State, isSigned bool) *scriptOrder {
+func (s *schedule) drawOrder(states []receipt.State, isSigned bool) *testOrder {
 	order := receipt.Order{Header: receipt.OrderHeader{
 		Reference: fmt.Sprint(len(s.orders)), Destination: s.drawLedger(), AllowTainted: s.drawOneIn(2),
 		Deadline: s.now.Add(drawElement(s.random, 0, 2*time.Second, 30*time.Second, 5*time.Minute)),
@@ -212,12 +208,13 @@ func (s *schedule) drawOrder(states []receipt.State, isSigned bool) *scriptOrder
 	if len(states) > 1 && s.drawOneIn(2) {
 		order.Items = []receipt.Item{receipt.NewMerge(states, s.drawOwner())}
 	}
-	order.Header.Mode = receipt.ModeFast
-	if s.drawOneIn(4) || order.Validate(len(s.nodes)) != nil {
-		order.Header.Mode = receipt.ModeConfirmed
+	if !s.nodes[0].runsEarlierRules() && !s.drawOneIn(30) {
+		order.SetIssuers(states)
 	}
-	drawn := &scriptOrder{states: states}
-	drawn.id, drawn.request = signOrder(&order)
+	if s.drawOneIn(2) && order.AllowsFastMode() {
+		order.Header.Mode = receipt.ModeFast
+	}
+	drawn := signOrder(&order, states)
 	if isSigned {
 		s.checker.RecordSignedOrder(drawn.id, &order, states)
 	} else {
@@ -238,25 +235,29 @@ func (s *schedule) submitOperatorRequests() {
 	}
 }
 
+var forgedKinds = []message.Kind{
+	message.KindExport, message.KindSettle, message.KindReturn, message.KindRestore, message.KindSettleNotice, message.KindDecline,
+	message.KindConfirm, message.KindDispute, message.KindConfirmExport, message.KindForget, message.KindRecovered,
+}
+
 // sendLie sends any kind of message about any order to any ledgers, or exports
 // a state that liar has spent, does not control or has invented.
 func (s *schedule) sendLie(liar label.LedgerID) {
 	order := drawElement(s.random, s.orders[max(0, len(s.orders)-drawElement(s.random, 4, 100)):]...)
-	kind, states := message.Kind(1+s.random.IntN(int(message.KindDispute))), order.states
+	kind, states := drawElement(s.random, forgedKinds...), order.states
 	if s.drawOneIn(2) {
 		state := drawElement(s.random, append(s.drawActiveStates(1), states[0], byzantine.InventState(liar, s.drawLedger(), s.drawOwner(), 0))...)
 		if state.Controller != liar {
 			state.Controller, state.Version = liar, state.Version+drawElement(s.random, 0, 1, 2, 3, receipt.MaxInputVersion-state.Version)
 		}
-		// The schedules of earlier rules have pinned digests, so they draw no variants.
-		isVariant := s.nodes[liar].rulesVersion >= 2 && s.drawOneIn(2)
+		isVariant := s.drawOneIn(2)
 		if isVariant {
 			state.Backing = receipt.Backing{{Issuer: drawElement(s.random, liar, liar, s.drawLedger()), Quantity: drawElement[uint64](s.random, 2, 4)}}
 		}
 		kind, states = message.KindExport, []receipt.State{state}
 		order = s.drawOrder(states, !s.drawOneIn(5))
 		if destination := order.request.Order.Header.Destination; isVariant && destination != liar {
-			confirm := byzantine.ForgeNotice(message.KindConfirm, order.id, &state, label.Set{})
+			confirm := byzantine.ForgeNotice(message.KindConfirmExport, order.id, &state, label.Set{})
 			s.enqueueMessage(liar, sentMessage{to: destination, encoded: confirm.Encoded, sendTime: s.now})
 		}
 	} else if source := drawElement(s.random, states...).Controller; kind != message.KindSettle {
@@ -265,14 +266,6 @@ func (s *schedule) sendLie(liar label.LedgerID) {
 	forgery := byzantine.ForgeNotice(kind, order.id, &order.states[0], label.Set{})
 	if kind.IsStatement() || kind == message.KindDecline {
 		forgery = byzantine.ForgeStatement(kind, order.request, states, label.Set{})
-	}
-	// The other half of the local Exports keep the mark of a copy. The order's ID decides, so that no draw changes.
-	if kind == message.KindExport && order.request.Order.Header.Destination == liar && s.nodes[liar].rulesVersion >= 3 && order.id[len(order.id)-1]%2 == 0 {
-		forgery = byzantine.ForgeLocalExport(order.request, states, label.Set{})
-	}
-	if kind == message.KindConfirm && s.nodes[liar].rulesVersion >= 2 && s.drawOneIn(2) {
-		confirm := message.Message{Kind: message.KindConfirmExport, OrderID: order.id, Source: states[0].Controller, InputCount: s.random.IntN(3)}
-		forgery.Encoded = confirm.AppendTo(nil)
 	}
 	sendTime := s.now.Add(drawElement(s.random, 0, 0, -time.Hour, time.Second))
 	for to := range label.NewRangeSet(len(s.nodes)).All() {
@@ -316,12 +309,14 @@ func (s *schedule) checkHonestStatements() {
 // checkConservation checks a quiescent, honest network: the ACTIVE receipts
 // hold exactly what is outstanding, and no record of an order is left.
 func (s *schedule) checkConservation() {
-	quantities, digestCounts := make([]uint64, len(s.nodes)), make([]int, len(s.nodes))
+	quantities, entryCounts := make([]uint64, len(s.nodes)), make([]int, len(s.nodes))
 	for _, holder := range s.nodes {
 		holder.ScanReceipts(0, func(view *message.ReceiptView) bool {
 			for _, share := range view.State.Backing {
 				quantities[share.Issuer] += share.Quantity
-				digestCounts[share.Issuer]++
+				if share.Issuer != view.State.Controller {
+					entryCounts[share.Issuer]++
+				}
 			}
 			return true
 		})
@@ -334,13 +329,8 @@ func (s *schedule) checkConservation() {
 		if height := issuer.OldestNeededHeight(); height != math.MaxUint64 {
 			s.t.Errorf("ledger %d still needs the block at height %d", id, height)
 		}
-		if count := issuer.CountAwaitedConfirms(); count > 0 {
-			s.t.Errorf("ledger %d has records that await a Confirm: %d", id, count)
-		}
-		if s.firstRulesVersion >= 3 {
-			s.checkPreimages(label.LedgerID(id))
-		}
-		expected := ledger.RecordCounts{Receipts: counts.Receipts, Tombstones: counts.Tombstones, RegisteredDigests: digestCounts[id]}
+		expected := ledger.RecordCounts{Receipts: counts.Receipts, Tombstones: counts.Tombstones}
+		expected.RegistryEntries = entryCounts[id]
 		if counts != expected || issuer.NextTimer() != receipt.Never {
 			s.t.Errorf("ledger %d has records %+v and next timer %d, expected %+v and none", id, counts, issuer.NextTimer(), expected)
 		}

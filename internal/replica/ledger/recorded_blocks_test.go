@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,13 +15,19 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
-	"github.com/tevora-clearing/tessera/internal/testkit/planted"
+	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-const recordingRoot = "testdata/recorded_blocks"
+const (
+	recordingRoot = "testdata/recorded_blocks"
+	// releasedRecordingCount is the number of releases with these rules. Each adds one file to recordingRoot.
+	releasedRecordingCount = 0
+	// replayTestName is that of the test whose ledgers are always recorded.
+	replayTestName = "TestRecordingReplaysInNewLedgers"
+)
 
 var newRecordingName = flag.String("add-block-fixture", "", "name of a recording of blocks to add; existing ones must never be replaced")
 
@@ -60,11 +67,15 @@ var recording struct {
 // version. Their messages, events and write digests, which cover the order of writes, must not change.
 func TestRecordedBlocks(t *testing.T) {
 	if *newRecordingName != "" {
-		writeRecording(t, filepath.Join(recordingRoot, *newRecordingName+".gob.zst"))
+		recordTests(t)
+		writeRecording(t, filepath.Join(recordingRoot, *newRecordingName+".gob.zst"), recording.ledgers)
 	}
 	paths, err := filepath.Glob(filepath.Join(recordingRoot, "*"))
-	if len(paths) == 0 {
-		t.Fatalf("no fixture in %s: %v", recordingRoot, err)
+	if len(paths) != releasedRecordingCount {
+		t.Fatalf("%s has %d fixtures (error %v), expected releasedRecordingCount, which is %d", recordingRoot, len(paths), err, releasedRecordingCount)
+	}
+	if releasedRecordingCount == 0 {
+		t.Skip("no release has these rules; at the first one, run this test with -add-block-fixture")
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
@@ -78,12 +89,24 @@ func TestRecordedBlocks(t *testing.T) {
 	}
 }
 
-func TestRecordedBlocksCatchPlantedBug(t *testing.T) {
-	const settingWrite = "l.settings.Put([]byte{settingFaulty}, l.faulty.AppendTo(nil))"
-	planted.Run(t, []planted.Bug{{
-		Name: "reordered_writes", File: "faults.go", Old: settingWrite, New: "defer " + settingWrite,
-		TestArguments: []string{".", "-run", "TestRecordedBlocks$"}, ExpectedOutput: "result digest is",
-	}})
+// The recorded ledgers have executed each block twice, and the new ones do so once.
+func TestRecordingReplaysInNewLedgers(t *testing.T) {
+	s := newSchedule(t, 1, ledger.LatestRulesVersion)
+	for range scheduleStepCount {
+		s.runStep()
+	}
+	var ledgers []*recordedLedger
+	for _, member := range s.nodes {
+		ledgers = append(ledgers, member.recorded)
+	}
+	path := filepath.Join(t.TempDir(), "recording")
+	writeRecording(t, path, ledgers)
+	for index, recorded := range readRecording(t, path) {
+		if len(recorded.Blocks) != int(s.nodes[index].height) {
+			t.Fatalf("ledger %d has %d recorded blocks, expected %d", index, len(recorded.Blocks), s.nodes[index].height)
+		}
+		replayLedger(t, recorded)
+	}
 }
 
 func replayLedger(t *testing.T, recorded *recordedLedger) {
@@ -91,7 +114,7 @@ func replayLedger(t *testing.T, recorded *recordedLedger) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	target := newNode(recorded.ID, genesis, recorded.MemoryBytes)
+	target := newNode(recorded.ID, genesis, recorded.MemoryBytes, table.Options{})
 	defer target.store.Close()
 	for index, block := range recorded.Blocks {
 		var batches []ledger.PreparedBatch
@@ -114,14 +137,17 @@ func replayLedger(t *testing.T, recorded *recordedLedger) {
 
 // computeDigest is truncated to keep the fixtures small.
 func (o *blockOutput) computeDigest() []byte {
-	results := resultHash{sha256.New()}
-	results.addBlock(o)
-	return results.Sum(nil)[:4]
+	hash := sha256.New()
+	for _, sent := range o.messages {
+		fmt.Fprintf(hash, "%d %t %x\n", sent.to, sent.urgent, sent.encoded)
+	}
+	fmt.Fprintf(hash, "%x %x %x\n", o.events, o.indexKeys, o.writeDigest)
+	return hash.Sum(nil)[:4]
 }
 
-// maybeStartRecording returns nil unless newRecordingName is set.
+// maybeStartRecording returns nil unless newRecordingName is set, or testName is replayTestName.
 func maybeStartRecording(testName string, id label.LedgerID, genesis *proof.Manifest, memoryBytes int) *recordedLedger {
-	if *newRecordingName == "" {
+	if *newRecordingName == "" && testName != replayTestName {
 		return nil
 	}
 	recording.Lock()
@@ -151,14 +177,16 @@ func (r *recordedLedger) addBlock(context ledger.BlockContext, requests []ledger
 	r.Blocks = append(r.Blocks, block)
 }
 
-func writeRecording(t *testing.T, path string) {
+func recordTests(t *testing.T) {
 	t.Run("scripts", TestScripts)
 	t.Run("schedules", TestRandomSchedules)
-	t.Run("upgrades", TestRandomSchedulesUnderRequireConfirmed)
-	t.Run("retirements", TestRetirementInRandomSchedules)
+	t.Run("upgrades", TestRandomSchedulesAcrossAnUpgrade)
 	if t.Failed() {
 		t.FailNow()
 	}
+}
+
+func writeRecording(t *testing.T, path string, ledgers []*recordedLedger) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		t.Fatal(err)
@@ -167,7 +195,7 @@ func writeRecording(t *testing.T, path string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = errors.Join(gob.NewEncoder(compressor).Encode(recording.ledgers), compressor.Close(), file.Close())
+	err = errors.Join(gob.NewEncoder(compressor).Encode(ledgers), compressor.Close(), file.Close())
 	if err != nil {
 		t.Fatalf("write %s: %v", path, err)
 	}

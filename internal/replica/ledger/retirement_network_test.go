@@ -4,55 +4,24 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
+	"math"
 	"time"
 
-	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
-	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
+	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-type archivedBlock struct {
-	time             receipt.Timestamp
-	requests, events [][]byte
-	deliveries       []*proof.Delivery
-}
-
-func newArchivedBlock(time receipt.Timestamp, requests []ledger.PreparedRequest, batches []ledger.PreparedBatch, output *blockOutput) archivedBlock {
-	block := archivedBlock{time: time, events: output.events}
-	for index := range requests {
-		block.requests = append(block.requests, requests[index].Encoded)
-	}
-	for index := range batches {
-		delivery := &proof.Delivery{Batches: []proof.Batch{{Time: batches[index].SendTime, Messages: batches[index].Encoded}}}
-		delivery.Certified.Header.Ledger = batches[index].Sender
-		block.deliveries = append(block.deliveries, delivery)
-	}
-	return block
-}
-
 // authorityNetwork gives the real retirement command access to a network.
 type authorityNetwork struct {
 	*network
-	// beforeCall can run other steps, and can interrupt the command.
+	// beforeCall can run other steps, and can interrupt the command. kind is 0 for a query.
 	beforeCall func(kind message.RequestKind) error
-	// prunedHeights hides the first blocks of archives, and forgers cannot prove their records.
-	prunedHeights map[label.LedgerID]uint64
-	forgers       label.Set
-	// beforeVerification can fail a call of VerifyRecord.
-	beforeVerification  func(label.LedgerID, *reclaim.Record) error
-	heldStates          []retirement.HeldState
-	suppliedOrders      []retirement.SuppliedOrder
-	deferred            label.Set
-	undecided           retirement.UndecidedPolicy
-	checkpointDirectory string
 }
 
 func (n *network) newAuthority() *authorityNetwork {
@@ -60,8 +29,8 @@ func (n *network) newAuthority() *authorityNetwork {
 }
 
 // retireLedgers counts retired as dishonest from now on, as the soundness statement does.
-func (a *authorityNetwork) retireLedgers(retired label.Set, trades ...retirement.ProvenTrade) (retirement.Report, error) {
-	config := a.newConfig(trades)
+func (a *authorityNetwork) retireLedgers(retired label.Set) (retirement.Report, error) {
+	config := a.newConfig()
 	var signed *proof.Retirement
 	for id := range retired.All() {
 		delete(a.honest, id)
@@ -71,97 +40,45 @@ func (a *authorityNetwork) retireLedgers(retired label.Set, trades ...retirement
 	return retirement.RetireLedger(a.t.Context(), config, signed)
 }
 
-func (a *authorityNetwork) newConfig(trades []retirement.ProvenTrade) retirement.Config {
+// sealLedger submits the retirement of one ledger to receiver alone.
+func (n *network) sealLedger(retired, receiver label.LedgerID) {
+	delete(n.honest, retired)
+	_, err := n.newAuthority().SubmitRequest(n.t.Context(), receiver, message.RequestRetire, proof.NewRetirement(authority, networkID, retired, "test").AppendTo(nil))
+	n.requireNoError(err)
+}
+
+func (a *authorityNetwork) newConfig() retirement.Config {
 	keyring := proof.NewKeyring(a.nodes[len(a.nodes)-1].Manifest(), symbolic.Verifier{})
-	return retirement.Config{
-		Network: a, Keyring: keyring, ProvenTrades: trades, HeldStates: a.heldStates, Deferred: a.deferred, Undecided: a.undecided,
-		SuppliedOrders: a.suppliedOrders, CheckpointDirectory: a.checkpointDirectory, MaxConcurrency: 1, ReportProgress: func(string, ...any) {},
-	}
+	return retirement.Config{Network: a, Keyring: keyring, MaxConcurrency: 1, ReportProgress: func(string, ...any) {}}
 }
 
 func (a *authorityNetwork) QueryMatching(_ context.Context, id label.LedgerID, kind string, body []byte) ([]byte, error) {
-	err := a.beforeCall(0)
-	if err != nil {
+	if err := a.beforeCall(0); err != nil {
 		return nil, err
 	}
-	var heights reclaim.Heights
-	if json.Unmarshal(body, &heights) == nil && heights.Through > 0 && heights.After < a.prunedHeights[id] {
-		return nil, client.ErrPruned
-	}
-	switch kind {
-	case reclaim.QueryExports:
-		return answerQuery(body, func(query reclaim.ExportsQuery) [][]byte { return a.nodes[id].ListSealedExports(query, 1) })
-	case reclaim.QueryRegistrations:
-		return answerQuery(body, func(query reclaim.RegistrationsQuery) []reclaim.Registration {
-			return a.nodes[id].ListRegistrations(query, 1)
-		})
-	case auditquery.QuerySettlements:
-		return answerQuery(body, func(orderIDs []receipt.OrderID) []uint64 { return a.findSettlementHeights(id, orderIDs) })
+	switch target := a.nodes[id]; kind {
 	case reclaim.QueryProgress:
-		return answerQuery(body, a.nodes[id].GetRetirementProgress)
-	case reclaim.QueryDigests:
-		return answerQuery(body, func(query reclaim.DigestsQuery) []int {
-			indexes, err := query.SelectDigests(a.nodes[id].IsUnconsumed)
-			a.requireNoError(err)
-			return indexes
-		})
-	case reclaim.QueryRecords:
-		return answerQuery(body, func(query reclaim.RecordsQuery) reclaim.RecordsPage {
-			const pageBlockCount = 16
-			page := reclaim.RecordsPage{After: query.Through}
-			for ; page.After > query.After && query.Through-page.After < pageBlockCount; page.After-- {
-				block := &a.archives[id][page.After-1]
-				page.Records, page.Time = reclaim.AppendRecords(page.Records, query.Retired, page.After, block.requests, block.deliveries), block.time
-			}
-			return page
-		})
+		var retired label.Set
+		a.requireNoError(json.Unmarshal(body, &retired))
+		return json.Marshal(reclaim.Progress{Seals: target.Seals(), IsResolving: target.IsResolvingRetirements() || target.HasParkedExport(retired)})
+	case reclaim.QueryStranded:
+		var query reclaim.StrandedQuery
+		var states []byte
+		a.requireNoError(json.Unmarshal(body, &query))
+		target.ScanStranded(query.Retired, 0, math.MaxUint32, func(stranded *receipt.State) { states = stranded.AppendTo(states) })
+		return reclaim.EncodeStrandedPage(0, states), nil
+	case reclaim.QueryUnresolved:
+		var query reclaim.UnresolvedQuery
+		a.requireNoError(json.Unmarshal(body, &query))
+		page, _ := target.ListUnresolved(query, 2, 1<<20)
+		return json.Marshal(page)
 	default:
-		return answerQuery(body, func(query reclaim.StatesQuery) reclaim.StatesPage {
-			page := reclaim.StatesPage{After: query.After}
-			for _, block := range a.archives[id][query.After:query.Through] {
-				page.States = reclaim.AppendStates(page.States, block.events, query.Filter)
-			}
-			return page
-		})
+		return json.Marshal(reclaim.UnlocatedPage{Count: target.CountUnlocatedDigests()})
 	}
 }
 
-func (a *authorityNetwork) findSettlementHeights(id label.LedgerID, orderIDs []receipt.OrderID) []uint64 {
-	heights := make([]uint64, len(orderIDs))
-	for blockIndex, block := range a.archives[id] {
-		for _, encoded := range block.events {
-			event, _ := message.ParseEvent(encoded)
-			if index := slices.Index(orderIDs, event.ID); index >= 0 && event.Kind == message.EventSettled && uint64(blockIndex) >= a.prunedHeights[id] {
-				heights[index] = uint64(blockIndex + 1)
-			}
-		}
-	}
-	return heights
-}
-
-func answerQuery[Query, Answer any](body []byte, handle func(Query) Answer) ([]byte, error) {
-	var query Query
-	err := json.Unmarshal(body, &query)
-	if err != nil {
-		return nil, err
-	}
-	return json.Marshal(handle(query))
-}
-
-func (a *authorityNetwork) GetArchivedHeights(_ context.Context, id label.LedgerID) (reclaim.Heights, error) {
-	return reclaim.Heights{After: a.prunedHeights[id], Through: a.nodes[id].height}, nil
-}
-
-func (a *authorityNetwork) VerifyRecord(_ context.Context, id label.LedgerID, record *reclaim.Record) (bool, error) {
-	if a.beforeVerification != nil {
-		if err := a.beforeVerification(id, record); err != nil {
-			return false, err
-		}
-	}
-	if record.Height <= a.prunedHeights[id] {
-		return false, client.ErrPruned
-	}
-	return !a.forgers.Contains(id), nil
+func (a *authorityNetwork) GetHeight(_ context.Context, id label.LedgerID) (uint64, error) {
+	return a.nodes[id].height, nil
 }
 
 func (a *authorityNetwork) SubmitRequest(_ context.Context, id label.LedgerID, kind message.RequestKind, payload []byte) (message.Event, error) {
@@ -173,9 +90,8 @@ func (a *authorityNetwork) SubmitRequest(_ context.Context, id label.LedgerID, k
 	requestID := a.addressRequest(id, request)
 	request.OperatorSignature = authority.Sign(requestID)
 	err = a.submitRequest(id, request, true)
-	for _, encoded := range a.archives[id][len(a.archives[id])-1].events {
-		event, _ := message.ParseEvent(encoded)
-		if event.ID == requestID {
+	for _, event := range a.nodes[id].lastEvents {
+		if event.ID == requestID && event.Kind != message.EventStranded {
 			return event, nil
 		}
 	}
@@ -191,12 +107,21 @@ func (a *authorityNetwork) WaitForPoll(context.Context) error {
 	return nil
 }
 
-// checkNothingWaits checks that no honest ledger keeps a record or a timer for an order.
-func (n *network) checkNothingWaits() {
-	for id, remaining := range n.honest {
-		counts := remaining.CountRecords()
-		if counts.OpenExports+counts.WaitingOrders+counts.Decisions+counts.EarlyConfirms > 0 || remaining.NextTimer() != receipt.Never {
-			n.t.Errorf("ledger %d still waits, with records %+v and next timer %d", id, counts, remaining.NextTimer())
-		}
+// retireAndCheck retires ledgers twice, since a repetition must change nothing. All the remaining issuers' metal must then be live.
+func (n *network) retireAndCheck(retired label.Set) {
+	n.t.Helper()
+	_, err := n.newAuthority().retireLedgers(retired)
+	n.requireNoError(err)
+	clear(n.blocked)
+	n.deliverMessages()
+	previous := n.onEvent
+	n.onEvent = func(label.LedgerID, *message.Event) {}
+	repeated, err := n.newAuthority().retireLedgers(retired)
+	if err != nil || repeated.ReclaimedCount > 0 {
+		n.t.Errorf("the second run has report %+v and error %v, expected no effect", repeated, err)
 	}
+	n.advanceTime(30*time.Minute, label.Set{}, n.deliverMessages)
+	n.onEvent = previous
+	n.requireNoError(soundness.CheckMetalIsLive(n.honest))
+	n.requireNoError(soundness.CheckRecordsAreReleased(n.honest, true))
 }

@@ -1,8 +1,6 @@
 package ledger_test
 
 import (
-	"errors"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -17,47 +15,6 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
-
-func (n *network) issueStates(issuer label.LedgerID, count int) []receipt.State {
-	request := &message.Request{Kind: message.RequestIssue}
-	for index := range count {
-		number := fmt.Sprint(n.nodes[issuer].height, "/", index)
-		request.Warrants = append(request.Warrants, message.Warrant{Number: number, Kind: "copper/A", Quantity: 1 << 20, Owner: receipt.PublicKey{1}})
-	}
-	states := request.ComputeIssuedStates(n.addressRequest(issuer, request))
-	n.checker.RecordIssue(states)
-	n.requireNoError(n.submitRequest(issuer, request, true))
-	return states
-}
-
-// buildOrder returns a signed order with the given items, or else with one transfer per state.
-func (n *network) buildOrder(destination label.LedgerID, states []receipt.State, items ...receipt.Item) (receipt.OrderID, *message.Request) {
-	order := receipt.Order{Header: receipt.OrderHeader{Destination: destination, Deadline: n.now.Add(30 * time.Second)}, Items: items}
-	for index := 0; len(items) == 0 && index < len(states); index++ {
-		order.Items = append(order.Items, receipt.NewTransfer(&states[index], states[index].Owner))
-	}
-	order.Header.Mode = order.DefaultMode()
-	orderID, request := signOrder(&order)
-	n.checker.RecordSignedOrder(orderID, &order, states)
-	return orderID, request
-}
-
-// settleOrder runs the result of buildOrder and checks that its outputs are confirmed at the destination.
-func (n *network) settleOrder(destination label.LedgerID, states []receipt.State, items ...receipt.Item) []receipt.State {
-	orderID, request := n.buildOrder(destination, states, items...)
-	for source := range request.Order.Sources().All() {
-		n.requireNoError(n.submitRequest(source, request, true))
-	}
-	n.deliverMessages()
-	outputs, err := receipt.ApplyOrder(orderID, &request.Order, states)
-	n.requireNoError(err)
-	for _, output := range outputs {
-		if view := n.nodes[destination].ReadReceipt(output.ID); view.Status != message.StatusActive || !view.Confirmed || !view.State.Equal(&output) {
-			n.t.Fatalf("output is %+v, expected the ACTIVE, confirmed state %+v", view, output)
-		}
-	}
-	return outputs
-}
 
 func TestFaultScenarios(t *testing.T) {
 	t.Run("long_receipt_history", func(t *testing.T) {
@@ -97,35 +54,25 @@ func runLongHistory(t *testing.T, policies proof.Policies) {
 	}
 }
 
-// forgeExport delivers an Export of states from liar to destination and to the first state's issuers.
-func (n *network) forgeExport(liar, destination label.LedgerID, states []receipt.State) {
-	_, request := n.buildOrder(destination, states)
-	forgery := byzantine.ForgeStatement(message.KindExport, request, states, states[0].Backing.Issuers().Union(label.NewSet(destination)))
-	for to := range forgery.To.All() {
-		n.enqueueMessage(liar, sentMessage{to: to, encoded: forgery.Encoded, sendTime: n.now})
-	}
-	n.deliverMessages()
-}
-
 func runParkedStepFlood(t *testing.T) {
-	const issuer, liar, victim, other, floodSize, memoryBytes = 0, 1, 2, 3, 1000, 8 << 10
+	const issuerID, liar, victim, other, floodSize, memoryBytes = 0, 1, 2, 3, 1000, 8 << 10
 	n := newNetwork(t, make([]proof.Policies, 4), label.NewSet(liar), memoryBytes)
-	genuine := n.settleOrder(victim, n.issueStates(issuer, 1))
+	genuine := n.settleOrder(victim, n.issueStates(issuerID, 1))
 	var invented []receipt.State
 	for number := range uint64(floodSize) {
-		invented = append(invented, byzantine.InventState(liar, issuer, receipt.PublicKey{2}, number))
+		invented = append(invented, byzantine.InventState(liar, issuerID, receipt.PublicKey{2}, number))
 	}
 	n.forgeExport(liar, victim, invented)
 
 	var residentCount, spilledCount int
-	n.nodes[issuer].ScanParkedSteps(0, func(issuer.ParkedStep) bool { residentCount++; return true })
-	n.nodes[issuer].ScanSpilledSteps(nil, func(step issuer.ParkedStep) bool {
-		found, _ := n.nodes[issuer].FindParkedStep(step.Key)
+	n.nodes[issuerID].ScanParkedSteps(0, func(issuer.ParkedStep) bool { residentCount++; return true })
+	n.nodes[issuerID].ScanSpilledSteps(nil, func(step issuer.ParkedStep) bool {
+		found, _ := n.nodes[issuerID].FindParkedStep(step.Key)
 		spilledCount++
 		return found == step
 	})
-	if residentCount > memoryBytes/100 || residentCount+spilledCount != 2*floodSize {
-		t.Errorf("%d parked steps are in memory and %d on disk, expected %d within %d bytes of memory", residentCount, spilledCount, 2*floodSize, memoryBytes)
+	if residentCount > memoryBytes/100 || residentCount+spilledCount != floodSize+1 {
+		t.Errorf("%d parked steps are in memory and %d on disk, expected %d within %d bytes of memory", residentCount, spilledCount, floodSize+1, memoryBytes)
 	}
 	n.settleOrder(other, genuine)
 	n.advanceTime(issuer.DisputeDelay+time.Second, label.Set{}, n.deliverMessages)
@@ -155,8 +102,7 @@ func TestResumedScanSeesReceiptsThatChange(t *testing.T) {
 		visitCounts[view.State.ID]++
 		return len(visitCounts) < len(states)/2
 	})
-	_, request := n.buildOrder(1, states)
-	n.requireNoError(n.submitRequest(0, request, true))
+	n.submitOrder(n.buildOrder(1, states))
 	n.nodes[0].ScanReceipts(cursor, func(view *message.ReceiptView) bool {
 		visitCounts[view.State.ID]++
 		return view.Status == message.StatusOutgoing
@@ -171,10 +117,9 @@ func TestResumedScanSeesReceiptsThatChange(t *testing.T) {
 func TestFindDecision(t *testing.T) {
 	n := newNetwork(t, make([]proof.Policies, 2), label.Set{}, 0)
 	states := n.issueStates(0, 1)
-	settledID, settled := n.buildOrder(1, states)
-	rejectedID, rejected := n.buildOrder(0, states)
-	n.requireNoError(n.submitRequest(0, settled, true))
-	n.requireNoError(n.submitRequest(0, rejected, true))
+	settled, rejected := n.buildOrder(1, states), n.buildOrder(0, states)
+	n.submitOrder(settled)
+	n.submitOrder(rejected)
 	n.deliverMessages()
 	for _, test := range []struct {
 		at      label.LedgerID
@@ -182,11 +127,11 @@ func TestFindDecision(t *testing.T) {
 		height  uint64
 		state   state.DecisionState
 	}{
-		{0, settledID, 2, state.DecisionExported}, {0, rejectedID, 3, state.DecisionRejected},
-		{1, settledID, 1, state.DecisionSettled}, {1, rejectedID, 0, state.DecisionNone},
+		{0, settled.id, 2, state.DecisionExported}, {0, rejected.id, 3, state.DecisionRejected},
+		{1, settled.id, 1, state.DecisionSettled}, {1, rejected.id, 0, state.DecisionNone},
 	} {
-		if height, state := n.nodes[test.at].FindDecision(test.orderID); height != test.height || state != test.state {
-			t.Errorf("decision is %d at height %d, expected %+v", state, height, test)
+		if height, decided := n.nodes[test.at].FindDecision(test.orderID); height != test.height || decided != test.state {
+			t.Errorf("decision is %d at height %d, expected %+v", decided, height, test)
 		}
 	}
 }
@@ -200,20 +145,14 @@ func TestArchiveKeepsTheExportOfAnUnconfirmedReceipt(t *testing.T) {
 			t.Errorf("oldest needed height is %d; height 1000 is needed: %t", height, isNeeded)
 		}
 	}
-	n.executeBlock(2, nil, nil) // A first block at a later height would be an upgrade, which changes the policy.
+	n.executeBlock(2, nil, nil) // A first block at a later height would be an upgrade.
 	n.blocked[route{0, 2}], holder.height = true, 999
-	_, request := n.buildOrder(2, states)
-	n.requireNoError(n.submitRequest(1, request, true))
-	n.deliverMessages()
+	states = n.runOrder(n.buildFastOrder(2, states))
 	expectNeeded(true)
 
 	holder.height = 2000
-	_, request = n.buildOrder(1, []receipt.State{holder.ReadReceipt(states[0].ID).State})
-	n.requireNoError(n.submitRequest(2, request, true))
+	n.submitOrder(n.buildFastOrder(1, states))
 	expectNeeded(true)
-	n.deliverMessages()
-	expectNeeded(true)
-	clear(n.blocked)
 	n.deliverMessages()
 	expectNeeded(false)
 }
@@ -223,7 +162,7 @@ func TestStateBytesPerReceipt(t *testing.T) {
 	n := newNetwork(t, make([]proof.Policies, 1), label.Set{}, 0)
 	n.issueStates(0, message.MaxWarrants)
 	size := n.nodes[0].store.SizeBytes() / message.MaxWarrants
-	t.Logf("record, registry entry and warrant take %d bytes", size)
+	t.Logf("record and warrant take %d bytes", size)
 	if size > maxBytesPerReceipt {
 		t.Errorf("expected at most %d", maxBytesPerReceipt)
 	}
@@ -236,14 +175,14 @@ func FuzzExecuteBlock(f *testing.F) {
 		states := append(n.issueStates(0, 2), n.issueStates(1, 1)...)
 		var encoded [][]byte
 		n.onMessage = func(_ label.LedgerID, sent sentMessage) { encoded = append(encoded, sent.encoded) }
-		_, transfer := n.buildOrder(1, states[:1])
-		_, merge := n.buildOrder(0, states[1:], receipt.NewMerge(states[1:], states[0].Owner))
-		n.requireNoError(errors.Join(n.submitRequest(0, transfer, true), n.submitRequest(0, merge, true), n.submitRequest(1, merge, true)))
+		transfer, merge := n.buildOrder(1, states[:1]), n.buildOrder(0, states[1:], receipt.NewMerge(states[1:], states[0].Owner))
+		n.submitOrder(transfer)
+		n.submitOrder(merge)
 		n.deliverRoute(route{0, 1}, len(n.queues[route{0, 1}]))
 		for _, sent := range n.queues[route{1, 0}] {
 			encoded = append(encoded, sent.encoded)
 		}
-		return n, append(encoded, merge.AppendTo(nil), byzantine.ForgeStatement(message.KindReturn, transfer, states[:1], label.Set{}).Encoded)
+		return n, append(encoded, merge.request.AppendTo(nil), byzantine.ForgeStatement(message.KindReturn, transfer.request, states[:1], label.Set{}).Encoded)
 	}
 	_, corpus := startOrders(f)
 	for _, encoded := range corpus {

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/tevora-clearing/tessera/label"
@@ -10,16 +9,11 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-type scriptOrder struct {
-	id      receipt.OrderID
-	request *message.Request
-	states  []receipt.State
-}
-
 // createOrder builds transfers, then a merge, then a split. An input may name
 // its new owner, as in transfer=r1:bob. The outputs of a split look like s1:A4+B2.
 func (s *script) createOrder(a *arguments) {
-	name, created := a.values[0], new(scriptOrder)
+	name := a.values[0]
+	var inputs []receipt.State
 	order := receipt.Order{Header: receipt.OrderHeader{
 		Reference: name, Destination: a.getLedger("destination"), Deadline: s.now.Add(a.parseDuration(a.getString("deadline", "30s"))),
 		Trusted: a.getLedgers("trusted"), AllowTainted: a.getBool("allow-tainted"),
@@ -27,7 +21,7 @@ func (s *script) createOrder(a *arguments) {
 	addInput := func(reference string) (*receipt.State, receipt.PublicKey) {
 		reference, ownerName, hasOwner := strings.Cut(reference, ":")
 		state := s.findState(reference)
-		created.states = append(created.states, state)
+		inputs = append(inputs, state)
 		if hasOwner {
 			return &state, s.getOwner(ownerName)
 		}
@@ -41,7 +35,7 @@ func (s *script) createOrder(a *arguments) {
 		for _, reference := range references {
 			addInput(reference)
 		}
-		states := created.states[len(order.Items):]
+		states := inputs[len(order.Items):]
 		outputNames[receipt.Position{Item: len(order.Items)}] = a.getString("output", "")
 		order.Items = append(order.Items, receipt.NewMerge(states, states[0].Owner))
 	}
@@ -61,10 +55,14 @@ func (s *script) createOrder(a *arguments) {
 	if owner := a.getString("input-owner", ""); owner != "" {
 		order.Items[0].Inputs[0].Owner = s.getOwner(owner)
 	}
-	if a.getString("mode", order.DefaultMode().String()) == "fast" {
-		order.Header.Mode = receipt.ModeFast
+	if holder := a.getString("lock", ""); holder != "" {
+		order.Items[0].Terms = &receipt.Terms{Lock: receipt.Lock{Holder: s.getOwner(holder), Purpose: receipt.PurposePledge}}
 	}
-	created.id, created.request = signOrder(&order)
+	if signer := a.getString("separating-signer", ""); signer != "" {
+		order.Items[0].Inputs[0].Authorization = &receipt.Authorization{Rule: receipt.RuleSeparate, Signers: []receipt.PublicKey{s.getOwner(signer)}}
+	}
+	s.completeHeader(a, &order, inputs)
+	created := signOrder(&order, inputs)
 	switch a.getString("signature", "valid") {
 	case "missing":
 		created.request.Signatures = created.request.Signatures[1:]
@@ -79,8 +77,24 @@ func (s *script) createOrder(a *arguments) {
 	s.orders[name], s.names[created.id] = created, name
 }
 
-// submitOrder creates the order unless it exists, and submits it to its sources or to the given ledgers.
-func (s *script) submitOrder(a *arguments) {
+// completeHeader sets the issuers and the mode. The option counted lists other inputs for a false header, which is empty for one of an earlier release.
+func (s *script) completeHeader(a *arguments, order *receipt.Order, inputs []receipt.State) {
+	if _, isFalse := a.options["counted"]; isFalse {
+		inputs = nil
+		for _, reference := range a.getList("counted") {
+			inputs = append(inputs, s.findState(reference))
+		}
+	}
+	if len(inputs) > 0 && !s.nodes[0].runsEarlierRules() {
+		order.SetIssuers(inputs)
+	}
+	if mode := a.getString("mode", ""); mode == "fast" || mode == "" && s.mode == "fast" && order.AllowsFastMode() {
+		order.Header.Mode = receipt.ModeFast
+	}
+}
+
+// submitNamedOrder creates the order unless it exists, and submits it to its sources or to the given ledgers.
+func (s *script) submitNamedOrder(a *arguments) {
 	if s.orders[a.values[0]] == nil {
 		s.createOrder(a)
 	}
@@ -100,8 +114,8 @@ func (s *script) buildMessage(a *arguments) []byte {
 	built := message.Message{
 		OrderID: order.id, Order: receipt.PartialOrder{Order: order.request.Order},
 		Signatures: order.request.Signatures, Reason: message.ReasonUntrusted, ReceiptID: order.states[0].ID,
-		Transit: receipt.TransitDigest(order.states[0].Digest(), order.id, receipt.Position{}),
-		Source:  order.states[0].Controller, InputCount: len(order.states),
+		Transit:  receipt.TransitDigest(order.states[0].Digest(), order.id, receipt.Position{}),
+		OrderIDs: order.id[:],
 	}
 	for built.Kind.String() != a.values[0] {
 		built.Kind++
@@ -115,15 +129,16 @@ func (s *script) buildMessage(a *arguments) []byte {
 	}
 	var sentLabel label.Label
 	sentLabel.AddLedgers(a.getLedgers("label"))
-	for _, state := range states[:a.getInteger("state-count", uint64(len(states)))] {
+	for _, state := range states[a.getInteger("first-state", 0):][:a.getInteger("state-count", uint64(len(states)))] {
 		if sources.IsEmpty() || sources.Contains(state.Controller) {
 			built.States, built.Labels = append(built.States, state), append(built.Labels, sentLabel)
 		}
 	}
 	// A dishonest ledger can put any state in the position of an input.
-	built.Order.Items = slices.Clone(built.Order.Items)
-	built.Order.Items[0].Inputs = slices.Clone(built.Order.Items[0].Inputs)
-	built.Order.Items[0].Inputs[0].ID = states[0].ID
+	if built.Order.Items[0].Inputs[0].ID != states[0].ID {
+		built.Order.Items = []receipt.Item{receipt.NewTransfer(&states[0], built.Order.Items[0].Owner)}
+		built.Order.SetIssuers(states)
+	}
 	return built.AppendTo(nil)
 }
 

@@ -35,13 +35,22 @@ func formatSet(name string, ledgers label.Set) string {
 }
 
 func (s *script) printEvent(at label.LedgerID, event *message.Event) {
+	if s.isRetiring && event.Kind == message.EventRelayed {
+		return
+	}
 	fields := []string{formatLedger(at) + ":", event.Kind.String(), s.names[event.ID], event.Reason.String()}
-	if event.Reason.NamesIssuer() {
+	if event.Reason.NamesIssuer() && event.Kind != message.EventRestored {
 		fields = append(fields, "issuer="+formatLedger(event.Ledger))
 	}
 	switch event.Kind {
 	case message.EventSettled:
 		fields = append(fields, formatSet("adopted", event.Ledgers))
+	case message.EventRegistered:
+		fields = append(fields, s.formatRegistration(at, event))
+	case message.EventReclaimed:
+		for index, view := range event.Receipts {
+			fields = append(fields, s.names[event.Inputs[index].ID], s.names[view.State.Owner], formatBacking(view.State.Backing))
+		}
 	case message.EventEndorsed:
 		fields = append(fields, s.names[event.Versions[0].ID], formatSet("dropped", event.Ledgers), formatSet("confirmed_by", event.ConfirmedBy))
 	case message.EventDisputed:
@@ -50,7 +59,7 @@ func (s *script) printEvent(at label.LedgerID, event *message.Event) {
 		fields = append(fields, formatLedger(event.Ledger))
 	case message.EventKeysChanged:
 		fields = append(fields, fmt.Sprint("epoch=", event.Epoch))
-	case message.EventIssued, message.EventRedeemed, message.EventReadResult, message.EventDisputeNotice:
+	case message.EventIssued, message.EventRedeemed, message.EventReadResult, message.EventDisputeNotice, message.EventStranded:
 		for _, view := range event.Receipts {
 			fields = append(fields, s.names[view.State.ID])
 		}
@@ -65,12 +74,12 @@ func (s *script) printEvent(at label.LedgerID, event *message.Event) {
 func (s *script) printMessage(from label.LedgerID, sent sentMessage) {
 	parsed, err := transition.ParseStatement(networkID, from, sent.encoded)
 	s.requireNoError(err)
-	if parsed.Kind == message.KindAnnouncement && parsed.Policy.Version == 0 {
-		return // Every script starts with these.
-	}
 	fields := []string{formatLedger(from) + ">" + formatLedger(sent.to), parsed.Kind.String(), s.names[parsed.OrderID], s.names[parsed.ReceiptID]}
 	for _, state := range parsed.States {
 		fields = append(fields, s.names[state.ID])
+	}
+	for orderID := range slices.Chunk(parsed.OrderIDs, len(parsed.OrderID)) {
+		fields = append(fields, s.names[receipt.OrderID(orderID)])
 	}
 	if sent.urgent {
 		fields = append(fields, "urgent")
@@ -113,13 +122,17 @@ func (s *script) printReceipts(a *arguments) {
 	}
 }
 
-func (s *script) formatLiveFields(view *message.ReceiptView) []string {
+func formatBacking(backing receipt.Backing) string {
 	var shares []string
-	for _, share := range view.State.Backing {
+	for _, share := range backing {
 		shares = append(shares, fmt.Sprint(formatLedger(share.Issuer), share.Quantity))
 	}
+	return strings.Join(shares, "+")
+}
+
+func (s *script) formatLiveFields(view *message.ReceiptView) []string {
 	return []string{
-		s.names[view.State.Owner], strings.Join(shares, "+"), fmt.Sprint("confirmed=", view.Confirmed),
+		s.names[view.State.Owner], formatBacking(view.State.Backing), fmt.Sprint("confirmed=", view.Confirmed),
 		formatSet("label", view.Label.Ledgers()), formatSet("removed", view.Label.Removed),
 		formatSet("tainted_by", view.TaintedBy), formatSet("disputed_by", view.Label.DisputedBy),
 	}
@@ -129,8 +142,9 @@ func (s *script) formatLiveFields(view *message.ReceiptView) []string {
 func (s *script) printRecordCounts(a *arguments) {
 	for _, name := range a.values {
 		fields := []string{name + ":"}
-		for field, value := range reflect.ValueOf(s.nodes[parseLedger(name)].CountRecords()).Fields() {
-			if !value.IsZero() {
+		counts := reflect.ValueOf(s.nodes[parseLedger(name)].CountRecords())
+		for _, field := range reflect.VisibleFields(counts.Type()) {
+			if value := counts.FieldByIndex(field.Index); !field.Anonymous && !value.IsZero() {
 				fields = append(fields, fmt.Sprint(field.Name, "=", value))
 			}
 		}

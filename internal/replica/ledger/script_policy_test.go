@@ -13,15 +13,14 @@ import (
 // scriptsThatNeedFast lists, by cause, the scripts whose subject is a receipt that was saved unconfirmed.
 var scriptsThatNeedFast = map[string][]string{
 	"an honest ledger must save a state that its issuer never confirms": {
-		"backlog_restarts_silence_timeout", "backlogged_issuer", "backlogged_issuer_version0", "edited_label",
-		"fake_item_in_statement", "forged_id_upgrade", "id_squatting", "lies_under_require_confirmed", "moving_forgery",
-		"probe_before_dispute", "probe_version0", "taint", "theft",
+		"backlog_restarts_silence_timeout", "backlogged_issuer", "edited_label", "fake_item_in_statement", "forged_id_upgrade",
+		"id_squatting", "lies_under_require_confirmed", "moving_forgery", "probe_before_dispute", "taint", "theft",
 		"unsound_holder_validates_history", "unsound_loop_erasure", "version_overflow", "false_dispute_blocks_no_split",
 		"forgery_in_transit", "forgery_through_forger", "missed_dispute_delays_no_real_receipt", "issuer_with_false_return", "uncontradicted_issuer",
-		"missed_disputes_of_two_forgers",
+		"missed_disputes_of_two_forgers", "retired_issuer", "retired_source",
 	},
 	"a receipt must be saved while its Confirm is delayed": {
-		"manual_endorsement", "silent_issuer_in_merge", "silent_source", "stalled_issuer", "unresponsive_issuer", "withheld_statement",
+		"manual_endorsement", "retired_destination", "silent_source", "stalled_issuer", "undecided_order", "unresponsive_issuer", "withheld_statement",
 	},
 }
 

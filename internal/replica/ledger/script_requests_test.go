@@ -14,7 +14,7 @@ import (
 
 var dropErrors = []error{
 	message.ErrMalformedRequest, ledger.ErrWrongLedger, ledger.ErrInvalidSignature, ledger.ErrInvalidProof,
-	ledger.ErrUnknownLedger, ledger.ErrAlreadyDecided, ledger.ErrDeadlinePassed, ledger.ErrDeadlineTooFar, ledger.ErrRulesTooOld,
+	ledger.ErrUnknownLedger, ledger.ErrAlreadyDecided, ledger.ErrDeadlinePassed, ledger.ErrDeadlineTooFar,
 }
 
 func (s *script) submitAndReport(id label.LedgerID, request *message.Request) {
@@ -141,12 +141,17 @@ func (a *arguments) parseBacking(text string) (backing receipt.Backing) {
 	return backing
 }
 
-// defineState names a copy of a state, with changes, or an invented receipt.
+// defineState names a copy of a state or the first output of an order, with changes, or an invented receipt.
 func (s *script) defineState(a *arguments) {
 	name := a.values[0]
 	state := receipt.State{Kind: "copper/A", Owner: s.getOwner("mallory")}
 	if original := a.getString("copy", ""); original != "" {
 		state = s.findState(original)
+	} else if orderName := a.getString("output-of", ""); orderName != "" {
+		order := s.orders[orderName]
+		outputs, err := receipt.ApplyOrder(order.id, &order.request.Order, order.states)
+		s.requireNoError(err)
+		state = outputs[0]
 	} else if sameID := a.getString("id", ""); sameID != "" {
 		state.ID = s.receiptIDs[sameID]
 	} else {
@@ -156,6 +161,12 @@ func (s *script) defineState(a *arguments) {
 	state.Version, state.Controller = a.getInteger("version", state.Version), parseLedger(a.getString("controller", formatLedger(state.Controller)))
 	if backing := a.getString("backing", "unchanged"); backing != "unchanged" {
 		state.Backing = a.parseBacking(backing)
+	}
+	if warrant := a.getString("indivisible", ""); warrant != "" {
+		state.Terms = &receipt.Terms{Warrant: warrant}
+	}
+	if a.getBool("genuine") { // The checker knows only the outputs of whole orders.
+		s.checker.RecordIssue([]receipt.State{state})
 	}
 	s.states[name] = state
 }

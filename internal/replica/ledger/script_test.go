@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -25,10 +26,7 @@ func TestScripts(t *testing.T) {
 }
 
 func newScript(t *testing.T) *script {
-	return &script{
-		network: &network{t: t}, names: map[any]string{}, receiptIDs: map[string]receipt.ID{},
-		states: map[string]receipt.State{}, orders: map[string]*scriptOrder{},
-	}
+	return &script{network: &network{t: t}}
 }
 
 func (s *script) runDirective(t *testing.T, data *datadriven.TestData) string {
@@ -48,10 +46,14 @@ type script struct {
 	names      map[any]string // of receipt IDs, request IDs and owner keys
 	receiptIDs map[string]receipt.ID
 	states     map[string]receipt.State // captured or invented
-	orders     map[string]*scriptOrder
+	orders     map[string]*testOrder
 	outcomes   map[outcomeKey][]byte
 	// requiresConfirmed gives every created ledger that policy.
 	requiresConfirmed bool
+	// mode is that of the orders that name none and allow it.
+	mode string
+	// isRetiring hides the acknowledgements of the authority's requests.
+	isRetiring bool
 }
 
 var scriptCommands = map[string]func(*script, *arguments){
@@ -60,6 +62,7 @@ var scriptCommands = map[string]func(*script, *arguments){
 	"block-channels":    func(s *script, a *arguments) { s.setBlocked(a, true) },
 	"unblock-channels":  func(s *script, a *arguments) { s.setBlocked(a, false) },
 	"deliver-messages":  (*script).runDelivery,
+	"discard-messages":  func(s *script, a *arguments) { delete(s.queues, route{a.getLedger("from"), a.getLedger("to")}) },
 	"advance-time":      (*script).runTimers,
 	"issue-receipts":    (*script).issueReceipts,
 	"redeem-receipt":    (*script).redeemReceipt,
@@ -74,7 +77,7 @@ var scriptCommands = map[string]func(*script, *arguments){
 	"set-policy":        (*script).setPolicy,
 	"define-state":      (*script).defineState,
 	"create-order":      (*script).createOrder,
-	"submit-order":      (*script).submitOrder,
+	"submit-order":      (*script).submitNamedOrder,
 	"forge-message":     (*script).forgeMessage,
 	"relay-statement":   (*script).relayStatement,
 	"read-receipts":     (*script).printReceipts,
@@ -82,6 +85,12 @@ var scriptCommands = map[string]func(*script, *arguments){
 	"list-pending-work": (*script).printPendingWork,
 	"check-detection":   func(s *script, _ *arguments) { s.requireNoError(s.checker.CheckDetection(s.honest)) },
 
+	"upgrade-ledgers":      func(s *script, _ *arguments) { s.upgradeLedgers() },
+	"cancel-order":         (*script).cancelOrder,
+	"find-registration":    (*script).printRegistration,
+	"list-registry":        (*script).printRegistry,
+	"seal-ledger":          (*script).sealNamedLedger,
+	"retire-ledgers":       (*script).retireNamedLedgers,
 	"submit-contradiction": (*script).submitContradiction,
 }
 
@@ -163,7 +172,10 @@ func (a *arguments) getLedgers(name string) (ledgers label.Set) {
 
 func parseLedger(name string) label.LedgerID { return label.LedgerID(name[0] - 'A') }
 
+// createLedgers replaces the previous network of the script.
 func (s *script) createLedgers(a *arguments) {
+	s.policies, s.names, s.receiptIDs = nil, map[any]string{}, map[string]receipt.ID{}
+	s.states, s.orders = map[string]receipt.State{}, map[string]*testOrder{}
 	for id := range label.NewRangeSet(len(a.values)).All() {
 		s.policies = append(s.policies, proof.Policies{
 			ManualEndorsement: a.getLedgers("manual").Contains(id),
@@ -171,6 +183,10 @@ func (s *script) createLedgers(a *arguments) {
 		})
 	}
 	s.network = newNetwork(s.t, s.policies, a.getLedgers("dishonest"), int(a.getInteger("memory-bytes", 0)))
+	for _, created := range s.nodes {
+		created.rulesVersion = uint8(a.getInteger("rules-version", uint64(ledger.LatestRulesVersion)))
+	}
+	s.mode = a.getString("mode", "confirmed")
 	s.onEvent, s.outcomes = s.handleEvent, map[outcomeKey][]byte{}
 }
 

@@ -14,7 +14,7 @@ func TestAdmissionRejectsOnlyInvalidSignatures(t *testing.T) {
 	n := newNetwork(t, make([]proof.Policies, 2), label.Set{}, 0)
 	var encoded [][]byte
 	for index, state := range n.issueStates(0, 64) {
-		_, request := signOrder(&receipt.Order{Items: []receipt.Item{receipt.NewTransfer(&state, state.Owner)}})
+		request := n.buildOrder(1, []receipt.State{state}).request
 		request.Signatures[0].Signature[0] += byte(index % 2 * index)
 		encoded = append(encoded, request.AppendTo(nil))
 	}

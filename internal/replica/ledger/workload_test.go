@@ -34,10 +34,10 @@ type workload struct {
 	random      *rand.Rand
 	ledgerRanks *rand.Zipf
 	mix         workloadMix
-	// rulesVersion is that of the next blocks.
-	rulesVersion uint8
-	round        int
-	states       []receipt.State
+	// mode applies to the orders that allow it.
+	mode   receipt.Mode
+	round  int
+	states []receipt.State
 	// freeRounds holds, for each of states, the first round in which an order may use it.
 	freeRounds []int
 	merges     []workloadMerge
@@ -167,15 +167,19 @@ func (w *workload) submitOrder(items []receipt.Item, inputIndexes, outputIndexes
 	if w.mix.hasStandardCycle && items[0].Type == receipt.Split {
 		order.Header.Destination = items[0].Inputs[0].Source
 	}
-	order.Header.Mode = order.DefaultMode()
-	orderID, request := signOrder(&order)
-	outputs, err := receipt.ApplyOrder(orderID, &order, w.getStates(inputIndexes))
+	inputs := w.getStates(inputIndexes)
+	order.SetIssuers(inputs)
+	if order.AllowsFastMode() {
+		order.Header.Mode = w.mode
+	}
+	signed := signOrder(&order, inputs)
+	outputs, err := receipt.ApplyOrder(signed.id, &order, inputs)
 	w.requireNoError(err)
 	for position, index := range outputIndexes {
 		w.states[index] = outputs[position]
 	}
 	for source := range order.Sources().All() {
-		w.requests[source] = append(w.requests[source], request.AppendTo(make([]byte, 0, 200)))
+		w.requests[source] = append(w.requests[source], signed.request.AppendTo(make([]byte, 0, 200)))
 	}
 }
 
@@ -263,12 +267,8 @@ func (w *workload) executeInputs(id label.LedgerID) {
 	clear(w.inboxes[id])
 	target.height++
 	w.runBlock(id, func(output ledger.Output) [32]byte {
-		if ledger.UsesFormatVersion1(w.rulesVersion) {
-			target.store.BeginVersion1()
-		} else {
-			target.store.Begin()
-		}
-		target.ExecuteBlock(ledger.BlockContext{Height: target.height, Time: w.now, RulesVersion: w.rulesVersion}, requests, batches, output)
+		target.store.Begin()
+		target.ExecuteBlock(ledger.BlockContext{Height: target.height, Time: w.now, RulesVersion: ledger.LatestRulesVersion}, requests, batches, output)
 		digest, err := target.store.WriteDigest()
 		w.requireNoError(err)
 		w.requireNoError(target.store.Commit())
@@ -294,12 +294,30 @@ func (w *workload) checkFinalStates() {
 		w.runRound(0)
 	}
 	for index := range w.states {
-		expected := &w.states[index]
-		if w.freeRounds[index] == 0 {
-			continue
+		if w.freeRounds[index] > 0 {
+			w.requireConfirmed(&w.states[index])
 		}
-		if view := w.nodes[expected.Controller].ReadReceipt(expected.ID); view.Status != message.StatusActive || !view.Confirmed || !view.State.Equal(expected) {
-			w.t.Fatalf("receipt is %+v, expected the ACTIVE, confirmed state %+v", view, *expected)
+	}
+}
+
+// BenchmarkWorkload needs this result, and takes too long to run with the tests.
+func TestWorkloadSettlesEveryOrder(t *testing.T) {
+	t.Parallel()
+	for _, mode := range []receipt.Mode{receipt.ModeConfirmed, receipt.ModeFast} {
+		policies := make([]proof.Policies, 12)
+		policies[2].ManualEndorsement, policies[3].RequireConfirmed = true, true
+		w := newWorkload(t, policies)
+		w.mode, w.runBlock = mode, func(id label.LedgerID, execute func(ledger.Output) [32]byte) {
+			var output blockOutput
+			execute(&output)
+			for _, sent := range output.messages {
+				w.receiveMessage(id, sent.to, sent.encoded)
+			}
 		}
+		w.issueReceipts(60_000)
+		for range 100 {
+			w.runRound(250)
+		}
+		w.checkFinalStates()
 	}
 }

@@ -1,4 +1,4 @@
-package ledger
+package state
 
 import (
 	"maps"
@@ -11,15 +11,15 @@ import (
 )
 
 type modelDecision struct {
-	decision
+	Decision
 	source label.LedgerID
 }
 
-// decisionModel runs random blocks on a decisionStore and on a map.
+// decisionModel runs random blocks on a DecisionStore and on a map.
 type decisionModel struct {
 	t         *testing.T
 	random    *rand.Rand
-	decisions decisionStore
+	decisions DecisionStore
 	expected  map[receipt.OrderID]modelDecision
 	usedIDs   []receipt.OrderID
 	height    uint64
@@ -28,18 +28,18 @@ type decisionModel struct {
 // drawID covers the edges of groups, on both sides of a multiple of deadlineModulus.
 func (m *decisionModel) drawID() receipt.OrderID {
 	offsets := []receipt.Timestamp{0, 1, decisionGroupInterval / 2, decisionGroupInterval - 1}
-	groupStart := roundUpTime(1<<50, decisionGroupInterval) + receipt.Timestamp(m.random.IntN(4)-2)*decisionGroupInterval
+	groupStart := RoundUpTime(1<<50, decisionGroupInterval) + receipt.Timestamp(m.random.IntN(4)-2)*decisionGroupInterval
 	return receipt.NewOrderID(groupStart+offsets[m.random.IntN(len(offsets))], [32]byte{23: byte(m.random.IntN(40))})
 }
 
 func (m *decisionModel) addDecisions() {
 	for range m.random.IntN(60) {
 		id := m.drawID()
-		if m.decisions.hasDecision(&id) {
+		if m.decisions.HasDecision(&id) {
 			continue
 		}
-		added := modelDecision{decision{state: DecisionState(1 + m.random.IntN(4)), height: m.height}, label.LedgerID(m.random.IntN(label.MaxLedgers))}
-		isAdded := m.decisions.maybeAddToGroup(&id, added.decision, added.source) != nil
+		added := modelDecision{Decision{State: DecisionState(1 + m.random.IntN(4)), Height: m.height}, label.LedgerID(m.random.IntN(label.MaxLedgers))}
+		isAdded := m.decisions.maybeAddToGroup(&id, added.Decision, added.source) != nil
 		if isAdded != (len(m.expected) < m.decisions.maxGroupedCount) {
 			m.t.Fatalf("isAdded is %t with %d of %d decisions", isAdded, len(m.expected), m.decisions.maxGroupedCount)
 		}
@@ -51,7 +51,7 @@ func (m *decisionModel) addDecisions() {
 
 func (m *decisionModel) deleteGroup() {
 	end := computeGroupEnd(new(m.drawID()))
-	m.decisions.deleteGroup(end, func(id receipt.OrderID, decided decision, source label.LedgerID) {
+	m.decisions.DeleteGroup(end, func(id receipt.OrderID, decided Decision, source label.LedgerID) {
 		if actual := (modelDecision{decided, source}); actual != m.expected[id] || computeGroupEnd(&id) != end {
 			m.t.Fatalf("group %v has decision %+v on %v, expected %+v", end, actual, id, m.expected[id])
 		}
@@ -61,11 +61,11 @@ func (m *decisionModel) deleteGroup() {
 
 func (m *decisionModel) checkDecisions() {
 	for _, id := range m.usedIDs {
-		if actual := m.decisions.getDecision(&id); actual != m.expected[id].decision {
+		if actual := m.decisions.GetDecision(&id); actual != m.expected[id].Decision {
 			m.t.Fatalf("height %d: decision on %v is %+v, expected %+v", m.height, id, actual, m.expected[id])
 		}
 	}
-	if count := m.decisions.countDecisions(); count != len(m.expected) {
+	if count := m.decisions.CountDecisions(); count != len(m.expected) {
 		m.t.Fatalf("height %d: decision count is %d, expected %d", m.height, count, len(m.expected))
 	}
 }
@@ -105,9 +105,9 @@ func TestDecisionGroupRefusesLargeHeightOffset(t *testing.T) {
 	decisions := declareDecisionStore(store, "decisions", 1<<20, 0)
 	store.Begin()
 	for index, heightOffset := range []uint64{0, 1<<heightOffsetBits - 1, 1 << heightOffsetBits} {
-		id, expected := receipt.NewOrderID(1, [32]byte{byte(index)}), decision{state: DecisionSettled, height: 7 + heightOffset}
+		id, expected := receipt.NewOrderID(1, [32]byte{byte(index)}), Decision{State: DecisionSettled, Height: 7 + heightOffset}
 		isAdded := decisions.maybeAddToGroup(&id, expected, 1) != nil
-		if actual := decisions.getDecision(&id); isAdded != (index < 2) || isAdded != (actual == expected) {
+		if actual := decisions.GetDecision(&id); isAdded != (index < 2) || isAdded != (actual == expected) {
 			t.Errorf("height offset %d: isAdded is %t and the decision is %+v", heightOffset, isAdded, actual)
 		}
 	}
