@@ -9,8 +9,13 @@ import (
 	"github.com/tevora-clearing/tessera/label"
 )
 
-// maxSigners is the authority and the operator of each issuer.
-const maxSigners = 1 + label.MaxLedgers
+const (
+	// maxSigners is the authority and the operator of each issuer.
+	maxSigners = 1 + label.MaxLedgers
+	// maxOrderSigners limits the Authorizations of all inputs together. Without it, an Export could fill a delivery,
+	// and the larger Decline or Return of an honest ledger would fit in none.
+	maxOrderSigners = 4 * MaxInputs
+)
 
 // ErrUnauthorized matches every error of CheckAuthorization.
 var ErrUnauthorized = errors.New("input is not authorized")
@@ -143,6 +148,15 @@ func computeOutputTerms(item *Item, state *State) *Terms {
 	default:
 	}
 	return newTerms(terms)
+}
+
+func (i *Item) countNamedSigners() (count int) {
+	for index := range i.Inputs {
+		if authorization := i.Inputs[index].Authorization; authorization != nil {
+			count += len(authorization.Signers)
+		}
+	}
+	return count
 }
 
 func (a *Authorization) validate() error {

@@ -246,12 +246,13 @@ func (o *Order) AllowsFastMode() bool {
 func (o *Order) Validate(ledgerCount int) error { return o.validate(ledgerCount, true) }
 
 func (o *Order) validate(ledgerCount int, isComplete bool) error {
-	outputCount := 0
+	outputCount, namedSignerCount := 0, 0
 	for index := range o.Items {
 		if err := o.Items[index].validate(ledgerCount); err != nil {
 			return fmt.Errorf("%w: item %d: %w", ErrMalformedOrder, index, err)
 		}
 		outputCount += o.Items[index].OutputCount()
+		namedSignerCount += o.Items[index].countNamedSigners()
 	}
 	if err := o.validateIssuers(ledgerCount, isComplete); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformedOrder, err)
@@ -262,6 +263,8 @@ func (o *Order) validate(ledgerCount int, isComplete bool) error {
 		return fmt.Errorf("%w: input count is %d, expected 1 to %d", ErrMalformedOrder, inputCount, MaxInputs)
 	case outputCount > MaxOutputs:
 		return fmt.Errorf("%w: output count is %d, limit is %d", ErrMalformedOrder, outputCount, MaxOutputs)
+	case namedSignerCount > maxOrderSigners:
+		return fmt.Errorf("%w: the inputs name %d signers, limit is %d", ErrMalformedOrder, namedSignerCount, maxOrderSigners)
 	case int(header.Destination) >= ledgerCount:
 		return fmt.Errorf("%w: destination is %d, expected less than %d", ErrMalformedOrder, header.Destination, ledgerCount)
 	case header.Deadline < 0:

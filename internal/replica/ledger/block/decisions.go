@@ -3,6 +3,7 @@ package block
 import (
 	"encoding/binary"
 
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -14,9 +15,15 @@ func (c *Context) DecideRequest(id *receipt.OrderID, decided state.DecisionState
 	c.keepDecision(&c.RequestDecisions, state.TimerRequestGroup, state.TimerRequestDecision, id, state.Decision{State: decided, Reason: reason})
 }
 
-// RecordRegistration lets a watch find the block's EventRegistered of orderID until its deadline.
+// IsBeyondHorizon bounds the part of the archive that must lack a settlement for an order to have expired.
+func (c *Context) IsBeyondHorizon(deadline receipt.Timestamp) bool {
+	return c.Block.Time.Add(transition.DecisionHorizon) < deadline
+}
+
+// RecordRegistration lets a watch find the block's EventRegistered of orderID until its deadline. No honest destination
+// settles beyond the horizon, where each second would keep a group in memory for as long as a dishonest one chooses.
 func (c *Context) RecordRegistration(orderID *receipt.OrderID) {
-	if c.Block.Time <= orderID.Deadline() {
+	if deadline := orderID.Deadline(); c.Block.Time <= deadline && !c.IsBeyondHorizon(deadline) {
 		c.keepDecision(&c.Registrations, state.TimerRegistrationGroup, state.TimerRegistration, orderID, state.Decision{State: state.DecisionCompleted})
 	}
 }

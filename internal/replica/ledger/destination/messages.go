@@ -1,7 +1,6 @@
 package destination
 
 import (
-	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/block"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/faults"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
@@ -67,7 +66,7 @@ func (r *Rules) checkExport(export *block.Message) message.Reason {
 	switch {
 	case r.Block.Time > header.Deadline:
 		return message.ReasonExpired
-	case r.isBeyondHorizon(header.Deadline):
+	case r.IsBeyondHorizon(header.Deadline):
 		return message.ReasonClockSkew
 	case !header.NamesIssuers():
 		return message.ReasonEarlierRelease
@@ -83,14 +82,9 @@ func (r *Rules) checkExport(export *block.Message) message.Reason {
 	return r.CheckLabel(header, ledgers, disputedBy)
 }
 
-// isBeyondHorizon bounds the part of the archive that must lack a settlement for an order to have expired.
-func (r *Rules) isBeyondHorizon(deadline receipt.Timestamp) bool {
-	return r.Block.Time.Add(transition.DecisionHorizon) < deadline
-}
-
 // isUndecided is false past the deadline, when the record of a settlement may be gone.
 func (r *Rules) isUndecided(orderID *receipt.OrderID) bool {
-	return r.Block.Time <= orderID.Deadline() && !r.isBeyondHorizon(orderID.Deadline()) && !r.OrderDecisions.HasDecision(orderID)
+	return r.Block.Time <= orderID.Deadline() && !r.IsBeyondHorizon(orderID.Deadline()) && !r.OrderDecisions.HasDecision(orderID)
 }
 
 // HandleConfirmExport records that issuer has reserved all its inputs. It can precede every Export.
@@ -112,10 +106,11 @@ func (r *Rules) HandleConfirmExport(issuer label.LedgerID, orderID *receipt.Orde
 // HandleDecline refuses the order of a source's or an issuer's Decline. An issuer cannot decline a fast order.
 func (r *Rules) HandleDecline(decline *block.Message) {
 	header, cause := &decline.Order.Header, block.Refusal{Reason: decline.Reason, Issuer: decline.Issuer}
-	if header.Destination != r.ID || header.Mode == receipt.ModeFast {
+	isFromSource := decline.Order.Sources().Contains(decline.Author)
+	if header.Destination != r.ID || header.Mode == receipt.ModeFast && !isFromSource {
 		return
 	}
-	if cause.Reason == message.ReasonIssuerDeclined || !decline.Order.Sources().Contains(decline.Author) {
+	if cause.Reason == message.ReasonIssuerDeclined || !isFromSource && cause.Reason != message.ReasonInvalidItem {
 		cause = block.Refusal{Reason: message.ReasonIssuerDeclined, Issuer: decline.Author}
 	}
 	r.maybeRefuseOrder(&decline.OrderID, cause)
@@ -123,7 +118,7 @@ func (r *Rules) HandleDecline(decline *block.Message) {
 
 // HandleCancel takes an authorized request id to cancel orderID.
 func (r *Rules) HandleCancel(id receipt.OrderID, orderID *receipt.OrderID) {
-	if r.isBeyondHorizon(orderID.Deadline()) {
+	if r.IsBeyondHorizon(orderID.Deadline()) {
 		r.RejectRequest(id, message.ReasonClockSkew)
 		return
 	}

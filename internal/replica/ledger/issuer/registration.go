@@ -50,8 +50,13 @@ func (r *Rules) settleReservation(reserved *reservation) bool {
 	}
 	r.outputs = r.outputs[:0]
 	for index := range reserved.inputs {
-		r.outputs = appendDecodedStates(r.outputs, reserved.inputs[index].outputs)
-		if index == 0 || reserved.inputs[index].position.Item != reserved.inputs[index-1].position.Item {
+		input := &reserved.inputs[index]
+		r.outputs = appendDecodedStates(r.outputs, input.outputs)
+		if index == 0 || input.position.Item != reserved.inputs[index-1].position.Item {
+			// Under a false count, the later inputs of a merge would give a second output with the same ID.
+			if input.position.Index > 0 && !reserved.hasPartialOutputs {
+				return false
+			}
 			continue
 		}
 		merged, share := &r.outputs[len(r.outputs)-2], &r.outputs[len(r.outputs)-1]

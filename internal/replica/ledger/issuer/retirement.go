@@ -57,6 +57,7 @@ func (r *Rules) ResolveRetirements() {
 	if r.HasPendingScan() {
 		r.PutSetting(state.SettingRegistryScan, nil)
 		r.scanRegistry()
+		r.retryReadySteps() // The queue must not outlast the block.
 	}
 	for index := 0; index < len(r.affectedOrders) && r.continuesResolution(); index++ {
 		r.resolveOrder(r.affectedOrders[index])

@@ -49,8 +49,8 @@ func (r *Rules) HandleStatement(statement *block.Message) {
 				cause.Reason = message.ReasonIssuerDeclined
 			}
 		case r.applyStep(&r.step):
-			if r.step.isDeclined {
-				cause.Reason = message.ReasonIssuerDeclined
+			if r.step.isDeclined && !cause.IsSet() {
+				cause.Reason = message.ReasonInvalidItem
 			}
 		default:
 			statement.EnsureDigests()
@@ -62,7 +62,9 @@ func (r *Rules) HandleStatement(statement *block.Message) {
 			}
 		}
 	}
-	if header := &statement.Order.Header; cause.IsSet() && statement.Kind == message.KindExport && header.Mode != receipt.ModeFast && header.NamesIssuers() {
+	// Nothing would acknowledge the outbox of an invented destination.
+	header := &statement.Order.Header
+	if cause.IsSet() && statement.Kind == message.KindExport && header.Mode != receipt.ModeFast && header.NamesIssuers() && r.Known.Contains(header.Destination) {
 		statement.EnsureDigests()
 		r.SendDecline(&statement.OrderID, &statement.Order, cause)
 	}
