@@ -48,3 +48,18 @@ an old replica would ignore it, and execute the first requests before the client
 
 **A new frame codec.** Archive frames derive order IDs from encoded headers. An old frame can hold a malformed header with the new flag, whose ID it derived
 the old way, so the codec number selects the derivation.
+On 4 ledgers at 2,000 transfers per second, one replica of each ledger archives 368 bytes per order, against 335 for `877c948`. The difference is
+the hash in `Registered`. Without the new header's layout in the scanner it was 726.
+
+## What the tests found
+
+`TestHandoverInRandomSchedules` runs four ledgers of mixed earlier rules, and upgrades them at random steps with orders open in every phase. Orders and
+quantities were right in the first 4,000 schedules. Its check of the registries then failed in 23 of 200, for three reasons:
+
+| Fault | Fix |
+|---|---|
+| States that version 3 kept as preimages became entries only at a seal, so a retirement's estimate missed them. | The cleanup after the upgrade converts them, spilled ones too. |
+| A holder's report overtook a step that was parked without a preimage, so the issuer never learned that state. | The issuer keeps a reported state that a parked step produces. |
+| The same had already happened under version 3, whose holders report only once. | The upgrade block resets the holder's cursor, and an issuer with such digests asks again. |
+
+After these fixes 5,000 schedules pass.

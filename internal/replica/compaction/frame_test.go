@@ -17,7 +17,11 @@ import (
 // readStoredFrame returns blocks of one ledger under the standard workload. Archives hold
 // frames like it permanently, so a change that makes it unreadable needs a new frame codec.
 func readStoredFrame(t testing.TB) ([]byte, []storagetypes.Entry) {
-	frame, err := os.ReadFile("testdata/workload.frame")
+	return readFrameFile(t, "workload_codec4")
+}
+
+func readFrameFile(t testing.TB, name string) ([]byte, []storagetypes.Entry) {
+	frame, err := os.ReadFile("testdata/" + name + ".frame")
 	requireNoError(t, err)
 	entries, err := compaction.DecodeFrame(frame)
 	requireNoError(t, err)
@@ -43,7 +47,8 @@ func requireRoundTrip(t testing.TB, encoder *compaction.FrameEncoder, entries []
 
 func TestStoredFrameHasTheCertifiedEvents(t *testing.T) {
 	_, entries := readStoredFrame(t)
-	for _, entry := range entries {
+	_, earlierEntries := readFrameFile(t, "workload")
+	for _, entry := range append(entries, earlierEntries...) {
 		certified, err := proof.ParseCertifiedHeader(entry.CertifiedHeader)
 		requireNoError(t, err)
 		events := blockdata.Events{Certified: certified, Encoded: entry.Events}
@@ -53,10 +58,21 @@ func TestStoredFrameHasTheCertifiedEvents(t *testing.T) {
 }
 
 func TestWorkloadCompressesAsWellAsBefore(t *testing.T) {
-	stored, entries := readStoredFrame(t)
-	frameBytes, limitBytes := requireRoundTrip(t, new(compaction.FrameEncoder), entries), len(stored)*102/100
-	if frameBytes > limitBytes {
-		t.Errorf("the frame has %d bytes, expected at most %d", frameBytes, limitBytes)
+	for _, name := range []string{"workload", "workload_codec4"} {
+		stored, entries := readFrameFile(t, name)
+		frameBytes, limitBytes := requireRoundTrip(t, new(compaction.FrameEncoder), entries), len(stored)*102/100
+		if frameBytes > limitBytes {
+			t.Errorf("the frame of %s has %d bytes, expected at most %d", name, frameBytes, limitBytes)
+		}
+	}
+}
+
+// The frame has an order whose invalid mode now marks a header with issuers. Its checksum covers the derived order ID.
+func TestEarlierFrameKeepsItsOrderIDs(t *testing.T) {
+	frame, _ := readFrameFile(t, "invalid_mode_codec3")
+	frame[0]++
+	if _, err := compaction.DecodeFrame(frame); err == nil {
+		t.Error("the frame also decodes under the next codec, so it does not test the difference")
 	}
 }
 
