@@ -36,12 +36,7 @@ func newSaleFixture(t *testing.T, options Options) *saleFixture {
 
 func (f *saleFixture) setRequest(t *testing.T, request *Request) {
 	request.Sign(f.owner)
-	outputs, err := receipt.ApplyOrder(request.ID, &request.Order, request.InputStates)
-	requireNoError(t, err)
-	view := f.newView(outputs[0].ID, 1, destinationLedger)
-	view.State = outputs[0]
-	f.request, f.registered = request, newRegistered(request, sourceLedger)
-	f.settled = message.Event{Kind: message.EventSettled, ID: request.ID, Receipts: []message.ReceiptView{*view}}
+	f.request, f.settled, f.registered = request, f.newSettled(t, request), newRegistered(request, sourceLedger)
 }
 
 func (f *saleFixture) certifyRegistration(r reply, _ *api.Watch) {

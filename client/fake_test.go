@@ -247,11 +247,19 @@ func (n *fakeNetwork) newTransfer(t testing.TB) (*Request, message.Event) {
 	request, err := n.client.BuildTransfer(states, destinationLedger, receipt.PublicKey{3}, Options{})
 	requireNoError(t, err)
 	request.Sign(n.owner)
-	outputs, err := receipt.ApplyOrder(request.ID, &request.Order, states)
+	return request, n.newSettled(t, request)
+}
+
+// newSettled takes a transfer of one receipt from sourceLedger to destinationLedger.
+func (n *fakeNetwork) newSettled(t testing.TB, request *Request) message.Event {
+	outputs, err := receipt.ApplyOrder(request.ID, &request.Order, request.InputStates)
 	requireNoError(t, err)
-	view := n.newView(states[0].ID, 1, destinationLedger)
+	view := n.newView(outputs[0].ID, 1, destinationLedger)
 	view.State = outputs[0]
-	return request, message.Event{Kind: message.EventSettled, ID: request.ID, Receipts: []message.ReceiptView{*view}}
+	if issuer := outputs[0].Backing[0].Issuer; issuer != sourceLedger {
+		view.Label.AddEdge(issuer, sourceLedger)
+	}
+	return message.Event{Kind: message.EventSettled, ID: request.ID, Receipts: []message.ReceiptView{*view}}
 }
 
 // newRegistered returns the event with which issuer registers the outputs of request.

@@ -2,14 +2,16 @@ package client
 
 import (
 	"errors"
-	"slices"
+	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/clients/tracking"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -279,24 +281,47 @@ func TestMaxInFlightAndClose(t *testing.T) {
 
 // BenchmarkSubmit includes the work of the scripted replicas, but no signing of orders.
 func BenchmarkSubmit(b *testing.B) {
+	for _, pendingCount := range []int{0, 240_000} {
+		b.Run(fmt.Sprintf("pending=%d", pendingCount), func(b *testing.B) { benchmarkSubmit(b, pendingCount) })
+	}
+}
+
+// benchmarkSubmit first settles pendingCount orders, whose issuer never answers, between the same two ledgers.
+func benchmarkSubmit(b *testing.B, pendingCount int) {
 	network := startFakeNetwork(b)
+	pendingInput := network.newView(receipt.ID{2}, 1, sourceLedger).State
+	pendingInput.Backing = receipt.Backing{{Issuer: thirdLedger, Quantity: 1}}
+	pending, err := network.client.BuildTransfer([]receipt.State{pendingInput}, destinationLedger, receipt.PublicKey{3}, Options{Lifetime: time.Hour})
+	requireNoError(b, err)
+	pendingSettled := network.newSettled(b, pending)
+	network.client.limiter = tracking.NewLimiter(time.Hour)
 	request, settled := network.newTransfer(b)
-	registered := newRegistered(request, sourceLedger)
+	registered, settledCount := newRegistered(request, sourceLedger), new(atomic.Int64)
 	network.setScript(fakeScript{exchange: func(replica proof.ReplicaID, batch *api.RequestBatch, response *api.ResponseBatch) error {
 		for _, submit := range batch.Submits {
 			response.AcceptedTags = append(response.AcceptedTags, submit.Tag)
 		}
-		tags := make([]uint64, len(batch.Watches))
+		tags, events := make([]uint64, len(batch.Watches)), make([]message.Event, len(batch.Watches))
 		for index, watch := range batch.Watches {
-			tags[index] = watch.Tag
+			tags[index], events[index] = watch.Tag, settled
+			if watch.IsRegistration {
+				events[index] = registered
+			} else if receipt.OrderID(watch.OrderId) == pending.ID {
+				events[index] = pendingSettled
+				settledCount.Add(1)
+			}
 		}
-		event := settled
-		if replica.Ledger == sourceLedger {
-			event = registered
+		if replica.Ledger != thirdLedger {
+			network.addOutcomes(response, replica.Ledger, tags, events...)
 		}
-		network.addOutcomes(response, replica.Ledger, tags, slices.Repeat([]message.Event{event}, len(tags))...)
 		return nil
 	}})
+	for range pendingCount {
+		network.client.SubmitAsync(b.Context(), pending, func(Outcome, error) {})
+	}
+	for settledCount.Load() < int64(pendingCount) {
+		time.Sleep(time.Millisecond)
+	}
 	runPipelined(b, func(done func(isCorrect bool)) {
 		network.client.SubmitAsync(b.Context(), request, func(outcome Outcome, _ error) { done(outcome.Status == Saved) })
 	})

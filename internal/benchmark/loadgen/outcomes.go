@@ -30,7 +30,7 @@ func (r *runner) handleCallError(current *task, err error) {
 		return
 	}
 	if errors.Is(err, client.ErrOverloaded) && r.shouldRepeatCall(err) {
-		r.queueShedTask(current)
+		r.queueRetry(current)
 	} else {
 		r.finishTask(current, err)
 	}
@@ -64,7 +64,7 @@ func (r *runner) handleOutcome(current *task, outcome *client.Outcome, err error
 		if outcome.Reason == message.ReasonDestinationUnresponsive || outcome.Reason == message.ReasonIssuerUnresponsive ||
 			outcome.Reason == message.ReasonSourceUnresponsive {
 			// That ledger has been silent for 10 s, so early retries would only load the source.
-			current.retryCount = max(current.retryCount, maxRetryDoublings)
+			current.retryCount, current.wasBlocked = max(current.retryCount, maxRetryDoublings), true
 		}
 		r.retryWhenRestored(current, 0)
 	default:
@@ -102,7 +102,12 @@ func (r *runner) retryWhenRestored(current *task, firstIndex int) {
 }
 
 func (r *runner) refreshInputs(current *task, index int) {
-	if index == len(current.inputs) {
+	switch {
+	case index < len(current.inputs):
+	case current.wasBlocked:
+		r.queueRetry(current)
+		return
+	default:
 		r.ready.pushTasks(current)
 		return
 	}

@@ -54,13 +54,14 @@ type scheduler struct {
 	phase         string
 	finishedCount int
 	finishedTasks []*task
-	shed          shedQueue
+	shed, blocked retryQueue
 	measurements  *Measurements
 	// transferCounts is by ledger, as of the last updateWeightLimit.
 	transferCounts [label.MaxLedgers]uint64
 }
 
 func (s *scheduler) initScheduler() {
+	s.shed.minRetryCount, s.blocked.minRetryCount = minShedRetryCount, minBlockedRetryCount
 	s.issueBatches, s.measurements = map[int]*task{}, newMeasurements()
 	s.clockOrigin, s.phase, s.weightDropped.L = time.Now(), "set-up", &s.mutex
 	s.weightLimit.Store(maxWeight)
@@ -263,7 +264,7 @@ func (r *runner) finishTask(finished *task, err error) {
 		r.measurements.addSample(r.clockOrigin.Add(now), &measured, r.ExcludedLedgers)
 	}
 	r.measurements.MaxLabelEntries = max(r.measurements.MaxLabelEntries, finished.labelEntryCount)
-	r.shed.finishedCount++
+	r.selectRetryQueue(finished).finishedCount++
 	r.finishedCount, r.finishedTasks = r.finishedCount+finished.countLines(), append(r.finishedTasks, finished)
 	if r.weight.Add(-finished.weight) <= r.awaitedWeight {
 		r.weightDropped.Signal()

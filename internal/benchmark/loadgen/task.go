@@ -55,6 +55,8 @@ type task struct {
 	firstNumber  [1]int64
 	splitOutputs []workload.SplitOutput
 	retryCount   int
+	// wasBlocked means that an attempt was refused because a ledger was down.
+	wasBlocked bool
 	// sampledOrder is nil unless the replicas trace the current attempt.
 	sampledOrder *SampledOrder
 }
