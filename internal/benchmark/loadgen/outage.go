@@ -8,7 +8,7 @@ const maxOutageWeight = 1 << 20
 const MaxCallCount = 2 * maxOutageWeight
 
 // updateWeightLimit needs s.mutex, and is called once a second. A ledger counts as
-// down if only the others have finished transfers since the last call.
+// down if only the others have finished transfers since the last call, or if tasks wait for it as their issuer.
 func (s *scheduler) updateWeightLimit() {
 	progressingCount := 0
 	for ledger, series := range s.measurements.ByLedger {
@@ -19,7 +19,7 @@ func (s *scheduler) updateWeightLimit() {
 	}
 	// After an outage the limit falls with the backlog.
 	ceiling := s.weightLimit.Load()
-	if progressingCount > 0 && progressingCount < len(s.measurements.ByLedger) {
+	if progressingCount > 0 && (progressingCount < len(s.measurements.ByLedger) || len(s.blocked.tasks) > 0) {
 		ceiling = maxOutageWeight
 	}
 	s.weightLimit.Store(min(s.weight.Load()+maxWeight, ceiling))
