@@ -48,6 +48,8 @@ type fakeNetwork struct {
 	blocks                        [fakeLedgerCount][]*proof.Delivery
 	events                        [fakeLedgerCount][]*proof.EventProof
 	records                       map[receipt.ID]receipt.State
+	// headerForm is that of the next orders of moveReceipt.
+	headerForm prooftest.HeaderForm
 	// The ledgers in unlisted list no moves.
 	unlisted         label.Set
 	unreachableUntil [fakeLedgerCount]time.Time
@@ -67,6 +69,7 @@ func runWithFakeNetwork(t *testing.T, name string, body func(*testing.T, *fakeNe
 	t.Run(name, func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			n := &fakeNetwork{auditorKeyring: prooftest.NewKeyring(int(fakeLedgerCount)), ledgerKeyring: prooftest.NewKeyring(int(fakeLedgerCount))}
+			n.headerForm = prooftest.DefaultHeader
 			for id := range fakeLedgerCount {
 				n.chains[id].Ledger = id
 			}
@@ -83,7 +86,7 @@ func (n *fakeNetwork) sendMessages(from, to label.LedgerID, messages ...[]byte) 
 
 // moveReceipt records a settled transfer at both ledgers.
 func (n *fakeNetwork) moveReceipt(state receipt.State, to label.LedgerID) receipt.State {
-	transfer, from := prooftest.NewTransfer(state, to), state.Controller
+	transfer, from := n.headerForm.NewTransfer(state, to), state.Controller
 	n.sendMessages(from, to, transfer.Export)
 	exported := message.Event{Kind: message.EventExported, Ledger: to, Versions: []message.ReceiptVersion{{ID: state.ID, Version: state.Version}}}
 	n.events[from] = append(n.events[from], n.chains[from].EmitEvent(&exported))

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
@@ -120,10 +118,6 @@ func (s *moveSearch) advanceScan(replica proof.ReplicaID, page *challenge.MovePa
 
 func (s *moveSearch) queryMovePage(ctx context.Context, replica proof.ReplicaID, scan challenge.MoveScan) (challenge.MovePage, error) {
 	body, queryErr := s.archives.QueryReplica(ctx, replica, auditquery.QueryMovePage, encodeParameters(scan))
-	if errors.Is(queryErr, client.ErrInvalidRequest) { // A ledger that has not upgraded lists only its latest moves.
-		statements, err := s.queryStatements(ctx, replica, auditquery.QueryMoves, s.id)
-		return challenge.MovePage{Relay: proof.Relay{Statements: statements}}, err
-	}
 	page, err := codec.Parse[challenge.MovePage](body)
 	if err := cmp.Or(queryErr, err); err != nil {
 		return challenge.MovePage{}, err

@@ -27,8 +27,6 @@ const (
 	QueryHeightBefore = "audit/height-before"
 	// QueryDecisions takes a proof.Subject. The answer is a proof.Relay of the received statements that decide it.
 	QueryDecisions = "audit/decisions"
-	// QueryMoves takes a receipt.ID. The answer is a proof.Relay of its latest received Exports and Returns.
-	QueryMoves = "audit/moves"
 	// QueryMovePage takes a challenge.MoveScan. The answer is an encoded challenge.MovePage.
 	QueryMovePage = "audit/move-page"
 	// QueryEpochChain takes a label.LedgerID. The answer is the epoch chain that the replica knows of that ledger.

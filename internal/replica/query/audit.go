@@ -60,21 +60,13 @@ func (s *Service) handleSettlements(q request, orders []receipt.OrderID) (respon
 	}}, nil
 }
 
-func (s *Service) handleMoves(q request, id receipt.ID) (response, error) {
-	return s.newMovesResponse(q, challenge.MoveScan{Receipt: id}, func(page *challenge.MovePage) []byte { return page.Relay.AppendTo(nil) }), nil
-}
-
 func (s *Service) handleMovePage(q request, scan challenge.MoveScan) (response, error) {
-	return s.newMovesResponse(q, scan, func(page *challenge.MovePage) []byte { return page.AppendTo(nil) }), nil
-}
-
-func (s *Service) newMovesResponse(q request, scan challenge.MoveScan, encodePage func(*challenge.MovePage) []byte) response {
 	q.meter.work += evidenceReadCost
 	return response{build: func() ([]byte, error) {
 		page, err := s.config.Evidence.FindMoves(scan)
 		q.meter.needsOlderBlocks = page.Height == 0
-		return encodePage(&page), classifyArchiveError(err)
-	}}
+		return page.AppendTo(nil), classifyArchiveError(err)
+	}}, nil
 }
 
 func (s *Service) handleEpochChain(_ request, ledger label.LedgerID) (response, error) {

@@ -128,7 +128,7 @@ func TestResponseBytesAreCharged(t *testing.T) {
 func TestSearchesLeaveSlotsForOtherArchiveQueries(t *testing.T) {
 	service, host := newTestService(&fakeReplica{committedHeight: 1})
 	client := looptest.NewClient(session.Client{}, 64<<20)
-	searchClass, startedCounts := definitions[auditquery.QueryMoves].cost, map[int]int{}
+	searchClass, startedCounts := definitions[auditquery.QueryMovePage].cost, map[int]int{}
 	for index, class := range []cost{searchClass, costArchive} {
 		for range maxClientArchiveQueries {
 			service.submitJob(job{Reply: client.Reply, class: class, serve: func() time.Duration {

@@ -52,7 +52,7 @@ func TestListingQueriesNeedARoleAtThisLedger(t *testing.T) {
 	for _, kind := range []string{
 		api.QueryHoldings, api.QueryFeed, api.QueryBacklog, api.QueryIssuance, api.QueryWarrantMigration,
 		auditquery.QueryTotals, auditquery.QueryReceipts, auditquery.QueryDecisions, auditquery.QuerySettlements,
-		auditquery.QueryMoves, auditquery.QueryAnswer, auditquery.QueryObservations, auditquery.QueryEvents,
+		auditquery.QueryMovePage, auditquery.QueryAnswer, auditquery.QueryObservations, auditquery.QueryEvents,
 	} {
 		t.Run(kind, func(t *testing.T) {
 			for _, identity := range []session.Client{{Role: session.RoleParticipant}, {Role: session.RoleOperator, Ledger: 1}} {

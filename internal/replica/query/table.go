@@ -75,7 +75,6 @@ var definitions = map[string]definition{
 	auditquery.QueryReceipts:     {roleOperator, costState | costScan, decodeJSON((*Service).handleReceiptScan)},
 	auditquery.QueryDecisions:    {roleOperator, costArchive, decodeJSON((*Service).handleDecisions)},
 	auditquery.QuerySettlements:  {roleOperator, costArchive, decodeJSON((*Service).handleSettlements)},
-	auditquery.QueryMoves:        {roleOperator, costArchive | costSearch, decodeJSON((*Service).handleMoves)},
 	auditquery.QueryAnswer:       {roleOperator, costArchive | costSearch, decodeJSON((*Service).handleAnswer)},
 	auditquery.QueryMovePage:     {roleOperator, costArchive | costSearch, decodeJSON((*Service).handleMovePage)},
 	auditquery.QueryWitness:      {roleOperator, costArchive, decodeJSON((*Service).handleWitness)},

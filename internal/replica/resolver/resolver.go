@@ -252,7 +252,7 @@ func (r *Resolver) isMoreUrgent(step, other *issuer.ParkedStep) bool {
 // for a step that only waits for another parked step.
 func (r *Resolver) needsExamination(step issuer.ParkedStep, registry Registry) bool {
 	if r.archive.Keyring.RetiredLedgers().Contains(step.Source) {
-		return false // Only the authority can relay the missing statement.
+		return false // A retired ledger's statements are final, so none can be relayed.
 	}
 	if step.Kind == message.KindExport {
 		return !r.host.IsAccused(step.Author)

@@ -182,6 +182,16 @@ var (
 )
 
 func TestLiesBecomeEvidence(t *testing.T) {
+	for _, firstForm := range prooftest.HeaderForms {
+		for _, secondForm := range prooftest.HeaderForms {
+			t.Run(string(firstForm+"_"+secondForm), func(t *testing.T) { checkLiesBecomeEvidence(t, firstForm, secondForm) })
+		}
+	}
+}
+
+func checkLiesBecomeEvidence(t *testing.T, firstForm, secondForm prooftest.HeaderForm) {
+	first, second := firstForm.NewTransfer(inbound.Settled, firstVictim), secondForm.NewTransfer(inbound.Settled, secondVictim)
+	back := secondForm.NewTransfer(first.Settled, liar)
 	for name, test := range map[string]struct {
 		expectedKind string
 		sendMessages func(*testNetwork)
@@ -202,10 +212,18 @@ func TestLiesBecomeEvidence(t *testing.T) {
 			n.parkStatement(secondVictim, second.Settle)
 		}},
 		"return_withheld": {"settle_and_return", func(n *testNetwork) {
-			back := prooftest.NewTransfer(first.Settled, liar)
 			n.sendStatement(liar, issuerID, back.Settle)
 			n.sendStatement(liar, firstVictim, back.Return)
 			n.parkStatement(firstVictim, back.Restore)
+		}},
+		"return_withheld_after_notice": {"settle_and_return", func(n *testNetwork) {
+			n.sendStatement(liar, issuerID, back.SettleNotice)
+			n.sendStatement(liar, firstVictim, back.Return)
+			n.parkStatement(firstVictim, back.Restore)
+		}},
+		"return_sent_after_notice": {"settle_and_return", func(n *testNetwork) {
+			n.sendStatement(liar, issuerID, back.SettleNotice)
+			n.parkStatement(liar, back.Return)
 		}},
 		"theft_sent": {"invalid_statement", func(n *testNetwork) {
 			n.sendStatement(liar, issuerID, first.ForgedExport)

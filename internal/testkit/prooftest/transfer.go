@@ -24,15 +24,35 @@ type Transfer struct {
 	Settled, Restored receipt.State
 }
 
-// NewTransfer returns the statements of an order that moves state to destination.
+// HeaderForm is a form of order header that an archive can hold.
+type HeaderForm string
+
+// The forms. EarlierHeader is that of rules versions 1 to 3, which names no issuers.
+const (
+	FastHeader    HeaderForm = "fast"
+	DefaultHeader HeaderForm = "default"
+	EarlierHeader HeaderForm = "earlier"
+)
+
+// HeaderForms lists every HeaderForm.
+var HeaderForms = []HeaderForm{FastHeader, DefaultHeader, EarlierHeader}
+
+// NewTransfer is FastHeader.NewTransfer.
 func NewTransfer(state receipt.State, destination label.LedgerID) Transfer {
+	return FastHeader.NewTransfer(state, destination)
+}
+
+// NewTransfer returns the statements of an order that moves state to destination. It is fast only if state allows that.
+func (f HeaderForm) NewTransfer(state receipt.State, destination label.LedgerID) Transfer {
 	order := receipt.Order{
 		Header: receipt.OrderHeader{Destination: destination, Deadline: 1},
 		Items:  []receipt.Item{receipt.NewTransfer(&state, state.Owner)},
 	}
 	states := []receipt.State{state}
-	order.SetIssuers(states)
-	if order.AllowsFastMode() {
+	if f != EarlierHeader {
+		order.SetIssuers(states)
+	}
+	if f == FastHeader && order.AllowsFastMode() {
 		order.Header.Mode = receipt.ModeFast
 	}
 	id := order.ComputeID(Network)
