@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/legacy"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
+	"github.com/tevora-clearing/tessera/internal/testkit/planted"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/label"
@@ -41,7 +43,7 @@ type member struct {
 	live         *ledger.Ledger
 	height       uint64
 	rulesVersion uint8
-	outboxes     [ledgerCount][]legacy.Batch
+	outboxes     [label.MaxLedgers][]legacy.Batch
 }
 
 func (m *member) isUpgraded() bool { return m.rulesVersion >= legacy.UpgradeRulesVersion }
@@ -80,7 +82,8 @@ type network struct {
 	now     receipt.Timestamp
 	members []*member
 	// expected holds the states that follow from the events.
-	expected map[receipt.ID]receipt.State
+	expected         map[receipt.ID]receipt.State
+	issuedQuantities [issuerCount]uint64
 	// counts has the number of events by kind and reason.
 	counts map[string]int
 }
@@ -94,18 +97,32 @@ func newNetwork(t *testing.T, seed uint64, counts map[string]int) *network {
 	genesis.Sign(prooftest.Authority)
 	memoryBytes := []int{0, 256}[n.random.IntN(2)]
 	for id := range label.LedgerID(ledgerCount) {
-		m := &member{id: id, network: n, store: table.NewStore(table.Options{})}
+		m := n.newMember(id, genesis, memoryBytes)
 		t.Cleanup(m.store.Close)
-		m.live = ledger.New(ledger.Config{ID: id, Genesis: genesis, ParkedStepMemoryBytes: memoryBytes}, m.store, symbolic.Verifier{})
-		m.frozen = legacy.New(legacy.Config{ID: id, Genesis: genesis, ParkedStepMemoryBytes: memoryBytes, RunParallel: runSerially}, m.store, symbolic.Verifier{})
 		n.members = append(n.members, m)
-		issue := message.Request{Kind: message.RequestIssue, Ledger: id, Deadline: n.now.Add(orderLifetime)}
-		for index := 0; id < issuerCount && index < 5; index++ {
-			issue.Warrants = append(issue.Warrants, message.Warrant{Number: fmt.Sprint(index), Kind: "copper/A", Quantity: 1 << 20, Owner: owners[index%2].PublicKey()})
+		m.executeBlock(uint8(n.random.IntN(int(legacy.UpgradeRulesVersion))), nil, nil)
+		if id < issuerCount {
+			n.issueReceipts(m, "", 5)
 		}
-		m.executeBlock(uint8(n.random.IntN(int(legacy.UpgradeRulesVersion))), [][]byte{issue.AppendTo(nil)}, nil)
 	}
 	return n
+}
+
+func (n *network) newMember(id label.LedgerID, genesis *proof.Manifest, memoryBytes int) *member {
+	m := &member{id: id, network: n, store: table.NewStore(table.Options{})}
+	m.live = ledger.New(ledger.Config{ID: id, Genesis: genesis, ParkedStepMemoryBytes: memoryBytes}, m.store, symbolic.Verifier{})
+	m.frozen = legacy.New(legacy.Config{ID: id, Genesis: genesis, ParkedStepMemoryBytes: memoryBytes, RunParallel: runSerially}, m.store, symbolic.Verifier{})
+	return m
+}
+
+func (n *network) issueReceipts(issuer *member, numberPrefix string, count int) []receipt.State {
+	issue := message.Request{Kind: message.RequestIssue, Ledger: issuer.id, Deadline: n.now.Add(orderLifetime)}
+	for index := range count {
+		issue.Warrants = append(issue.Warrants, message.Warrant{Number: fmt.Sprint(numberPrefix, index), Kind: "copper/A", Quantity: 1 << 20, Owner: owners[index%2].PublicKey()})
+		n.issuedQuantities[issuer.id] += 1 << 20
+	}
+	issuer.executeBlock(issuer.rulesVersion, [][]byte{issue.AppendTo(nil)}, nil)
+	return issue.ComputeIssuedStates(issue.ComputeID(prooftest.Network))
 }
 
 func (n *network) recordEvent(at label.LedgerID, encoded []byte) {
@@ -153,6 +170,14 @@ func (n *network) drawOrder() (order receipt.Order, inputs []receipt.State) {
 	return order, inputs
 }
 
+func signOrder(order receipt.Order) []byte {
+	request, id := message.Request{Kind: message.RequestOrder, Order: order}, order.ComputeID(prooftest.Network)
+	for _, owner := range order.AppendOwners(nil) {
+		request.Signatures = append(request.Signatures, message.OwnerSignature{Owner: owner, Signature: symbolic.Signer(owner).Sign(id)})
+	}
+	return request.AppendTo(nil)
+}
+
 // submitOrder signs order as a client of its first source's release does.
 func (n *network) submitOrder(order receipt.Order, inputs []receipt.State, prefersFast bool) {
 	isUpgraded := n.members[inputs[0].Controller].isUpgraded()
@@ -163,13 +188,9 @@ func (n *network) submitOrder(order receipt.Order, inputs []receipt.State, prefe
 	if prefersFast && order.AllowsFastMode() {
 		order.Header.Mode = receipt.ModeFast
 	}
-	request, id := message.Request{Kind: message.RequestOrder, Order: order}, order.ComputeID(prooftest.Network)
-	for _, owner := range order.AppendOwners(nil) {
-		request.Signatures = append(request.Signatures, message.OwnerSignature{Owner: owner, Signature: symbolic.Signer(owner).Sign(id)})
-	}
 	for source := range order.Sources().All() {
 		if m := n.members[source]; m.isUpgraded() || !isUpgraded {
-			m.executeBlock(m.rulesVersion, [][]byte{request.AppendTo(nil)}, nil)
+			m.executeBlock(m.rulesVersion, [][]byte{signOrder(order)}, nil)
 		}
 	}
 }
@@ -238,8 +259,8 @@ func (n *network) checkAtRest() {
 			n.t.Errorf("ledger %d pins height %d", m.id, height)
 		}
 	}
-	if liveCount != len(n.expected) || quantities != [...]uint64{5 << 20, 5 << 20, 5 << 20} {
-		n.t.Errorf("%d receipts are live with the quantities %v, expected %d and those issued", liveCount, quantities, len(n.expected))
+	if liveCount != len(n.expected) || quantities != n.issuedQuantities {
+		n.t.Errorf("%d receipts are live with the quantities %v, expected %d and %v", liveCount, quantities, len(n.expected), n.issuedQuantities)
 	}
 }
 
@@ -295,4 +316,113 @@ func TestHandoverInRandomSchedules(t *testing.T) {
 			t.Errorf("no schedule has an event %q", expected)
 		}
 	}
+}
+
+// TestHandoverContinuesDeferredReturns has more Returns than the budget of the block that sends them, or of the one that applies them.
+func TestHandoverContinuesDeferredReturns(t *testing.T) {
+	const orderCount, inputCount = 60, 1000
+	for _, expiresFirst := range []bool{false, true} {
+		n := newNetwork(t, 0, map[string]int{})
+		source, destination := n.members[0], n.members[2]
+		for _, m := range n.members {
+			m.executeBlock(legacy.UpgradeRulesVersion-1, nil, nil)
+		}
+		// Its source never gets the orders, so they wait.
+		withheld := n.listStates()[slices.IndexFunc(n.listStates(), func(state receipt.State) bool { return state.Controller == 1 })]
+		for index := range orderCount {
+			order := receipt.Order{Header: receipt.OrderHeader{Destination: destination.id, Deadline: n.now.Add(orderLifetime)}}
+			for _, state := range append(n.issueReceipts(source, fmt.Sprint(index, "-"), inputCount), withheld) {
+				order.Items = append(order.Items, receipt.NewTransfer(&state, state.Owner))
+			}
+			source.executeBlock(source.rulesVersion, [][]byte{signOrder(order)}, nil)
+		}
+		n.deliverMessages(source, destination, math.MaxInt)
+		for step := 0; expiresFirst && step < 10; step++ {
+			n.now = n.now.Add(orderLifetime)
+			destination.executeBlock(destination.rulesVersion, nil, nil)
+		}
+		n.deliverMessages(destination, source, math.MaxInt)
+		for _, m := range n.members {
+			m.executeBlock(legacy.UpgradeRulesVersion, nil, nil)
+		}
+		restoredCount, sentCount := n.counts["Restored expired"], len(destination.outboxes[source.id])
+		if expiresFirst && restoredCount == orderCount || !expiresFirst && sentCount >= orderCount {
+			t.Fatalf("%d Returns are sent and %d applied, expected the budget to defer some", sentCount, restoredCount)
+		}
+		n.drainChannels(2 * orderLifetime)
+		n.checkAtRest()
+	}
+}
+
+// TestLiveRulesContinueRecordedLedgers upgrades each recorded ledger halfway, with its lies, challenges and
+// retirements. The live rules then get the remaining messages, as if they had been in transit, and fire all timers.
+func TestLiveRulesContinueRecordedLedgers(t *testing.T) {
+	paths, _ := filepath.Glob(filepath.Join(recordingRoot, "*"))
+	comparedCount := 0
+	for _, path := range paths {
+		for _, recorded := range readRecording(t, path) {
+			blocks := slices.DeleteFunc(recorded.Blocks, func(block recordedBlock) bool { return block.IsReverted })
+			if len(blocks) > 1 {
+				comparedCount += continueRecordedLedger(t, recorded, blocks[:len(blocks)/2], blocks[len(blocks)/2:])
+				comparedCount += continueRecordedLedger(t, recorded, blocks, nil)
+			}
+		}
+	}
+	if comparedCount == 0 {
+		t.Error("no ledger had a receipt to compare")
+	}
+}
+
+// continueRecordedLedger requires the upgrade to keep the ACTIVE receipts, and returns their number.
+func continueRecordedLedger(t *testing.T, recorded *recordedLedger, earlier, later []recordedBlock) int {
+	genesis, _ := proof.ParseManifest(recorded.Genesis) // TestRecordedBlocks checks it.
+	n := &network{t: t, expected: map[receipt.ID]receipt.State{}, counts: map[string]int{}}
+	m := n.newMember(recorded.ID, genesis, recorded.MemoryBytes)
+	defer m.store.Close()
+	for _, block := range earlier {
+		n.now = block.Time
+		m.executeBlock(min(max(m.rulesVersion, block.RulesVersion), legacy.UpgradeRulesVersion-1), block.Requests, block.Batches)
+	}
+	listActiveStates := func() map[receipt.Digest]bool {
+		digests := map[receipt.Digest]bool{}
+		m.live.ScanReceipts(0, func(view *message.ReceiptView) bool {
+			digests[view.State.Digest()] = view.Status == message.StatusActive
+			return true
+		})
+		maps.DeleteFunc(digests, func(_ receipt.Digest, isActive bool) bool { return !isActive })
+		return digests
+	}
+	before, faulty := listActiveStates(), m.live.FaultyLedgers()
+	for range 2 {
+		m.executeBlock(legacy.UpgradeRulesVersion, nil, nil)
+	}
+	after := listActiveStates()
+	for digest := range before {
+		if !after[digest] || m.live.FaultyLedgers() != faulty {
+			t.Fatalf("%s: the upgrade of ledger %d has lost state %x, or one of the faulty ledgers %v", recorded.Name, m.id, digest, faulty)
+		}
+	}
+	for _, block := range later {
+		n.now = block.Time
+		m.executeBlock(m.rulesVersion, nil, block.Batches)
+	}
+	for end := n.now.Add(3 * time.Hour); n.now < end; n.now = n.now.Add(10 * time.Minute) {
+		m.executeBlock(m.rulesVersion, nil, nil)
+	}
+	if count := m.live.CountRecords().WaitingOrders; count > 0 {
+		t.Errorf("%s: %d orders still wait at ledger %d", recorded.Name, count, m.id)
+	}
+	return len(before)
+}
+
+func TestHandoverCatchesPlantedBugs(t *testing.T) {
+	bugs := []planted.Bug{
+		{Name: "keeps_undecided_orders", File: "upgrade_block.go", Old: "label.NewRangeSet(label.MaxLedgers)", New: "label.Set{}", ExpectedOutput: "to be spendable"},
+		{Name: "keeps_exported_pins", File: "upgrade_block.go", Old: "l.unpinHeight(binary.BigEndian.Uint64(height))", New: "_ = binary.BigEndian.Uint64(height)", ExpectedOutput: "pins height"},
+		{Name: "keeps_preimages", File: "../ledger/issuer/state_report.go", Old: " && r.convertPreimages()", New: "", ExpectedOutput: "states, and has"},
+	}
+	for index := range bugs {
+		bugs[index].TestArguments = []string{".", "-run", "TestHandoverInRandomSchedules"}
+	}
+	planted.Run(t, bugs)
 }
