@@ -77,7 +77,7 @@ func (parallelHost) RunParallel(count int, work func(index int)) {
 func openState(directory string) (_ *state, err error) {
 	s := &state{tables: table.NewStore(table.Options{})}
 	s.tombstones = s.tables.NewTable("tombstones", idSize, tombstoneSize).MoveToColdFilesAbove(hotRecordBytes)
-	s.receipts, s.registry = s.tables.NewTable("receipts", idSize, receiptSize), s.tables.NewTable("registry", digestSize, 0)
+	s.receipts, s.registry = s.tables.NewTable("receipts", idSize, receiptSize), s.tables.NewTable("registry_entries", idSize, receiptSize)
 	s.store, err = storage.Open(countingFS{storage.NewDirectoryFS(directory), &s.costs.writtenBytes}, storage.Options{})
 	if err != nil || s.store.SnapshotHeight() == 0 {
 		return s, err
@@ -169,12 +169,13 @@ func (s *state) addReceipt(number int) {
 	var record [idSize + receiptSize]byte
 	fillPseudorandom(record[:idSize+digestSize+8], number)
 	s.receipts.Put(record[:idSize], record[idSize:])
-	s.registry.Put(fillPseudorandom(record[:digestSize], -number), nil)
+	fillPseudorandom(record[:idSize+digestSize+8], -number) // The entry is that of a receipt at another ledger.
+	s.registry.Put(record[:idSize], record[idSize:])
 }
 
 func (s *state) consumeReceipt(number int) {
-	var key [digestSize]byte
-	s.receipts.Delete(fillPseudorandom(key[:idSize], number))
+	var key [idSize]byte
+	s.receipts.Delete(fillPseudorandom(key[:], number))
 	s.registry.Delete(fillPseudorandom(key[:], -number))
 	s.addTombstone(number)
 }

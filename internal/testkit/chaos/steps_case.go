@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -48,9 +49,10 @@ type stepRun struct {
 	// receiptIDs holds the inputs of order, and then its outputs, if they have new IDs.
 	receiptIDs []receipt.ID
 	order      *client.Request
-	// submission sets outcome.
+	// submission sets outcome and isSaved.
 	submission errgroup.Group
 	outcome    client.Outcome
+	isSaved    atomic.Bool
 	// endRefusalCause, unless nil, follows the outcome.
 	endRefusalCause func() error
 }
@@ -112,6 +114,7 @@ func (r *stepRun) readInitialState(ctx context.Context) error {
 func (r *stepRun) startSubmission(ctx context.Context) {
 	r.submission.Go(func() (err error) {
 		r.outcome, err = r.SubmitRequest(ctx, r.order)
+		r.isSaved.Store(r.outcome.Status == client.Saved)
 		return err
 	})
 }
@@ -147,6 +150,9 @@ func (r *stepRun) failAtStep(ctx context.Context) error {
 		if err := errors.Join(r.advanceClocks(ctx), r.readDuringOutage(ctx)); err != nil {
 			return err
 		}
+	}
+	if r.isSaved.Load() && r.preventsRegistration() {
+		return errors.New("the order is SAVED, although no client can have its issuer's registration")
 	}
 	return endFault()
 }

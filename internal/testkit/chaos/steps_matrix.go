@@ -181,6 +181,14 @@ type stepCase struct {
 	holdTime time.Duration
 }
 
+// preventsRegistration reports whether a default order cannot be SAVED until the fault ends.
+func (c stepCase) preventsRegistration() bool {
+	// A partitioned issuer commits the Settle that it has, and clients reach it.
+	mayRegister := c.block.selector == registration && c.fault == Partition && c.phase != phaseReceived
+	mayComplete := c.phase == phaseLeaderDelivered || c.phase == phaseDelivered
+	return !c.scenario.isFast && c.block.ledger == stepIssuer && !mayRegister && !mayComplete
+}
+
 // String returns SCENARIO/ROLE/BLOCK/PHASE/FAULT/OUTAGE.
 func (c stepCase) String() string {
 	outage := "short"

@@ -80,6 +80,10 @@ func TestStepsCatchPlantedBugs(t *testing.T) {
 		New:           "func (r *Rules) HandleReturn(returned *block.Message) { r.HandleSettle(returned.Author, &returned.OrderID)",
 		TestArguments: selectGroup("source"), ExpectedOutput: "the history has .*is MOVED",
 	}, {
+		Name: "saved_without_registration", File: "../../clients/tracking/commit.go",
+		Old: "issuers := o.Issuers\n", New: "issuers := label.Set{}\n",
+		TestArguments: selectGroup("destination"), ExpectedOutput: "no client can have its issuer's registration",
+	}, {
 		Name: "vote_before_sync", File: "../../replica/consensus/log.go",
 		Old: "\tif err := log.Sync()", New: "\tif len(b.blocks) > 0 { return writeMark(marks, b.mark) }\n\tif err := log.Sync()",
 		TestArguments: selectGroup("destination"), ExpectedOutput: "leader_delivered/kill/long FAILED",
