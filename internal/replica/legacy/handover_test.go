@@ -270,7 +270,8 @@ func (n *network) checkRegistries() {
 		expected := slices.DeleteFunc(n.listStates(), func(state receipt.State) bool { return state.Controller == m.id || !state.Backing.Contains(m.id) })
 		knownCount := 0
 		m.live.ScanStranded(label.NewRangeSet(ledgerCount), 0, math.MaxUint32, func(state *receipt.State) {
-			if knownCount++; !slices.ContainsFunc(expected, func(other receipt.State) bool { return other.Equal(state) }) {
+			knownCount++
+			if !slices.ContainsFunc(expected, func(other receipt.State) bool { return other.Equal(state) }) {
 				n.t.Errorf("issuer %d has the unexpected entry %+v", m.id, state)
 			}
 		})

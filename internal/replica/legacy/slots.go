@@ -87,17 +87,6 @@ func (l *Ledger) resolveID(id receipt.ID) (key receipt.ID, slot receipt.Slot) {
 	return key, slot
 }
 
-// findSlot returns the slot that a read of source reports.
-func (l *Ledger) findSlot(source *record) receipt.Slot {
-	switch {
-	case source.isSecondary:
-		return receipt.GetIssuerSlot(source.state.Backing[0].Issuer)
-	case l.getSecondaryIssuers(source.state.ID).IsEmpty():
-		return receipt.NoSlot
-	}
-	return receipt.PrimarySlot
-}
-
 // findReceiptID returns the ID to which key belongs, or key if that is not a known slot key.
 func (l *Ledger) findReceiptID(key receipt.ID) receipt.ID {
 	if key.IsSlotKey() {

@@ -56,7 +56,8 @@ func (r *Registry) IsOrderAbandoned(id receipt.OrderID, destination label.Ledger
 func (r *Registry) ScanStranded(retired label.Set, start, end uint64, visit func(*receipt.State)) (isLastRange bool) {
 	var candidate entry
 	return r.entries.Heads.ScanRange(start, end, func(key, head []byte) {
-		if r.decodeEntry(key, head, &candidate); candidate.isStranded(retired) {
+		r.decodeEntry(key, head, &candidate)
+		if candidate.isStranded(retired) {
 			visit(&candidate.state)
 		}
 	})

@@ -71,7 +71,8 @@ func (r *Rules) deleteOwnDigests() (isDone bool) {
 	start := r.GetCounter(state.SettingDigestCleanup, 0)
 	r.PutCounter(state.SettingDigestCleanup, 0, start+slotsPerCleanup)
 	return r.Receipts.Heads.ScanRange(start, start+slotsPerCleanup, func(key, head []byte) {
-		if r.DecodeRecord(key, head, &r.record); r.isOwnEntry(&r.record) {
+		r.DecodeRecord(key, head, &r.record)
+		if r.isOwnEntry(&r.record) {
 			r.maybeDeleteDigestOf(r.record.EncodedState)
 		}
 	})
