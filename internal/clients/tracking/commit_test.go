@@ -56,6 +56,10 @@ func (s *orderScript) runStep(step string) {
 	case "abandoned-at-two":
 		host.HandleNotFound(0, &api.NotFound{Tag: orderTag, Covered: true})
 		host.HandleNotFound(1, &api.NotFound{Tag: orderTag, Covered: true})
+	case "invalid":
+		for replica := range uint8(proof.ReplicaCount) {
+			host.HandleError((replica+1)%proof.ReplicaCount, orderTag, ErrorPermanent, errScripted)
+		}
 	case "accepted":
 		host.HandleAccepted(0, orderTag)
 		host.HandleAccepted(1, orderTag)
@@ -93,7 +97,7 @@ func TestOutcomeRule(t *testing.T) {
 		{issuers: twoIssuers, steps: "D:settled A:registered B:accepted B:settled B:down", expected: pending},
 		{issuers: twoIssuers, steps: "D:settled A:registered B:faulty", expected: Saved},
 		{issuers: twoIssuers, steps: "A:retired B:faulty D:faulty D:settled", expected: Saved},
-		{issuers: twoIssuers, steps: "A:pruned B:abandoned D:refused", expected: Refused},
+		{issuers: twoIssuers, steps: "A:invalid A:pruned B:abandoned D:refused", expected: Refused},
 		{issuers: twoIssuers, steps: "S:rejected", expected: Refused},
 		{issuers: twoIssuers, steps: "S:retired D:refused", expected: Refused},
 		{issuers: twoIssuers, steps: "D:settled S:rejected A:registered B:registered", expected: Saved},

@@ -166,7 +166,7 @@ func (m *Machine) HandleError(replica uint8, tag uint64, class ErrorClass, cause
 		return // Unsolicited errors must not extend the backoff.
 	}
 	t.lastError = cause
-	if class == ErrorPermanent {
+	if class == ErrorPermanent && !t.isRegistration { // A dishonest issuer must not hide a refusal.
 		t.invalid.Add(replica)
 	}
 	if t.invalid.HasHonestReplica() {
