@@ -49,7 +49,7 @@ func TestPlantedRecordDoesNotReplaceExportedReceipt(t *testing.T) {
 			if test.isDestinationUp {
 				views[destinationLedger] = &message.ReceiptView{State: receipt.State{ID: id}}
 			}
-			digest := views[thirdLedger].State.Digest()
+			encodedState := views[thirdLedger].State.AppendTo(nil)
 			network.setScript(fakeScript{
 				read: func(replica proof.ReplicaID, _ receipt.ID) *message.ReceiptView { return views[replica.Ledger] },
 				query: func(replica proof.ReplicaID, query *api.Query) []byte {
@@ -60,7 +60,7 @@ func TestPlantedRecordDoesNotReplaceExportedReceipt(t *testing.T) {
 						return encodeQuery(api.EventsResult{Events: []api.ArchivedEvent{{Height: 1, Event: issued.AppendTo(nil)}}})
 					}
 					// Replica 1 of the issuer lies too.
-					return encodeQuery(replica.Ledger == thirdLedger || replica.Index == 1 || test.isRegistered && bytes.Equal(query.Body, digest[:]))
+					return encodeQuery(replica.Ledger == thirdLedger || replica.Index == 1 || test.isRegistered && bytes.Equal(query.Body, encodedState))
 				},
 			})
 			if errors.Is(test.err, ErrUnavailable) {
