@@ -13,16 +13,17 @@ import (
 func newRequest(kind message.RequestKind) *message.Request {
 	export := messagetest.NewMessage(message.KindExport, messagetest.NewState(1))
 	return &message.Request{
-		Kind: kind, Order: export.Order.Order, Signatures: export.Signatures, Ledger: messagetest.Source, Deadline: 1000, Reference: "reference",
+		Kind: kind, Order: export.Order.Order, Signatures: export.Signatures, Ledger: messagetest.Destination, Deadline: 1000, Reference: "reference",
 		Warrants: []message.Warrant{{Number: "W1", Kind: "copper/A", Quantity: 25, Attributes: []message.Attribute{{Name: "brand", Value: "X"}}}},
 		Input:    export.States[0].AsInput(), ReceiptIDs: []receipt.ID{{1}}, Payload: []byte("payload"),
+		CancelledOrder: export.Order.Order, Signer: receipt.PublicKey{3},
 		Epoch: 1, Keys: message.ReplicaKeys{{1}, {2}, {3}, {4}}, OwnerSignature: receipt.Signature{1}, OperatorSignature: receipt.Signature{2},
 	}
 }
 
 func FuzzParseRequest(f *testing.F) {
 	var samples [][]byte
-	for kind := message.RequestOrder; kind <= message.RequestSetPolicy; kind++ {
+	for kind := message.RequestOrder; kind <= message.RequestCancel; kind++ {
 		samples = append(samples, newRequest(kind).AppendTo(nil))
 	}
 	messagetest.RunFuzzTest(f, samples, messagetest.MakeReencoder(message.ParseRequest, (*message.Request).AppendTo))
@@ -50,6 +51,8 @@ func TestRequestIDCoversSignedFields(t *testing.T) {
 		"policy":    {message.RequestSetPolicy, func(r *message.Request) { r.Policy.RequireConfirmed = true }},
 		"sources":   {message.RequestSetPolicy, func(r *message.Request) { r.Policy.AcceptedSources.Add(1) }},
 		"epoch":     {message.RequestChangeReplicaKeys, func(r *message.Request) { r.Epoch++ }},
+		"order":     {message.RequestCancel, func(r *message.Request) { r.CancelledOrder.Header.Deadline++ }},
+		"signer":    {message.RequestCancel, func(r *message.Request) { r.Signer[0]++ }},
 		"keys":      {message.RequestChangeReplicaKeys, func(r *message.Request) { r.Keys[3][0]++ }},
 	} {
 		request := newRequest(change.kind)
@@ -63,18 +66,19 @@ func TestRequestIDCoversSignedFields(t *testing.T) {
 
 func TestValidateRequestNamesTheCause(t *testing.T) {
 	for expected, change := range map[string]requestChange{
-		"destination is 3":         {message.RequestOrder, func(r *message.Request) { r.Order.Header.Destination = 3 }},
-		"kind is 0":                {message.RequestRead, func(r *message.Request) { r.Kind = 0 }},
-		"ledger is 3":              {message.RequestRead, func(r *message.Request) { r.Ledger = 3 }},
-		"reference has 257 bytes":  {message.RequestRead, func(r *message.Request) { r.Reference = strings.Repeat("x", 257) }},
-		"receipt ID count is 0":    {message.RequestRead, func(r *message.Request) { r.ReceiptIDs = nil }},
-		"payload byte count is 0":  {message.RequestRelay, func(r *message.Request) { r.Payload = nil }},
-		"warrant count is 0":       {message.RequestIssue, func(r *message.Request) { r.Warrants = nil }},
-		"warrant number has 0":     {message.RequestIssue, func(r *message.Request) { r.Warrants[0].Number = "" }},
-		"warrant 0: quantity is 0": {message.RequestIssue, func(r *message.Request) { r.Warrants[0].Quantity = 0 }},
-		"kind has 0 bytes":         {message.RequestIssue, func(r *message.Request) { r.Warrants[0].Kind = "" }},
-		`attribute "brand"`:        {message.RequestIssue, func(r *message.Request) { r.Warrants[0].Attributes[0].Value = "\xff" }},
-		"key of replica 2":         {message.RequestChangeReplicaKeys, func(r *message.Request) { r.Keys[2] = r.Keys[0] }},
+		"destination is 3":          {message.RequestOrder, func(r *message.Request) { r.Order.Header.Destination = 3 }},
+		"kind is 0":                 {message.RequestRead, func(r *message.Request) { r.Kind = 0 }},
+		"ledger is 3":               {message.RequestRead, func(r *message.Request) { r.Ledger = 3 }},
+		"reference has 257 bytes":   {message.RequestRead, func(r *message.Request) { r.Reference = strings.Repeat("x", 257) }},
+		"receipt ID count is 0":     {message.RequestRead, func(r *message.Request) { r.ReceiptIDs = nil }},
+		"payload byte count is 0":   {message.RequestRelay, func(r *message.Request) { r.Payload = nil }},
+		"warrant count is 0":        {message.RequestIssue, func(r *message.Request) { r.Warrants = nil }},
+		"warrant number has 0":      {message.RequestIssue, func(r *message.Request) { r.Warrants[0].Number = "" }},
+		"warrant 0: quantity is 0":  {message.RequestIssue, func(r *message.Request) { r.Warrants[0].Quantity = 0 }},
+		"kind has 0 bytes":          {message.RequestIssue, func(r *message.Request) { r.Warrants[0].Kind = "" }},
+		`attribute "brand"`:         {message.RequestIssue, func(r *message.Request) { r.Warrants[0].Attributes[0].Value = "\xff" }},
+		"the order's destination 2": {message.RequestCancel, func(r *message.Request) { r.Ledger = 1 }},
+		"key of replica 2":          {message.RequestChangeReplicaKeys, func(r *message.Request) { r.Keys[2] = r.Keys[0] }},
 	} {
 		request := newRequest(change.kind)
 		if err := request.Validate(3); err != nil {

@@ -56,23 +56,27 @@ func TestValidateNamesTheCause(t *testing.T) {
 }
 
 func TestOrderIDCoversEveryByteAndTheNetwork(t *testing.T) {
-	order := newBasket(3)
-	id, encoded := order.ComputeID(network), order.AppendTo(nil)
-	if id == order.ComputeID(receipt.NetworkID{2}) || id.Deadline() != order.Header.Deadline {
-		t.Fatalf("order ID %v ignores the network or lacks the deadline", id)
-	}
-	for offset := range encoded {
-		encoded[offset] ^= 1
-		if modified, err := receipt.ParseOrder(encoded); err == nil && modified.ComputeID(network) == id {
-			t.Errorf("order ID ignores byte %d", offset)
+	for _, order := range []receipt.Order{
+		newBasket(3), newAuthorizationCase(nil, receipt.RuleFreeze, "freeze and lock").order, newAuthorizationCase(nil, receipt.RuleReassign, "merge").order,
+	} {
+		id, encoded := order.ComputeID(network), order.AppendTo(nil)
+		if id == order.ComputeID(receipt.NetworkID{2}) || id.Deadline() != order.Header.Deadline {
+			t.Fatalf("order ID %v ignores the network or lacks the deadline", id)
 		}
-		encoded[offset] ^= 1
+		for offset := range encoded {
+			encoded[offset] ^= 1
+			if modified, err := receipt.ParseOrder(encoded); err == nil && modified.ComputeID(network) == id {
+				t.Errorf("order ID ignores byte %d", offset)
+			}
+			encoded[offset] ^= 1
+		}
 	}
 }
 
 func TestPartialOrderProvesItsItems(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		order, states := drawOrder(t)
+		order.SetIssuers(states)
 		indexes := rapid.SliceOfNDistinct(rapid.IntRange(0, len(order.Items)-1), 1, len(order.Items), rapid.ID).Draw(t, "indexes")
 		slices.Sort(indexes)
 		selector := receipt.ItemSelector{Order: &order}
@@ -104,6 +108,12 @@ func FuzzDecoders(f *testing.F) {
 	partial := (&receipt.ItemSelector{Order: &order}).SelectItems([]int{1, 2})
 	for _, seed := range [][]byte{state.AppendTo(nil), order.AppendTo(nil), partial.AppendWithStates(nil, []receipt.State{state, state})} {
 		f.Add(seed)
+	}
+	for rule := range ruleSigners {
+		c := newAuthorizationCase(&allTerms, rule, "freeze and lock")
+		f.Add(c.states[0].AppendTo(nil))
+		f.Add(c.order.AppendTo(nil))
+		f.Add((&receipt.PartialOrder{Order: c.order}).AppendWithStates(nil, c.states))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if parsed, err := receipt.ParseState(encoded); err == nil && !bytes.Equal(parsed.AppendTo(nil), encoded) {

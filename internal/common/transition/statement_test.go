@@ -16,8 +16,10 @@ import (
 
 func FuzzParseMessage(f *testing.F) {
 	var samples [][]byte
-	for kind := message.KindExport; kind <= message.KindProbeReply; kind++ {
-		samples = append(samples, messagetest.NewMessage(kind, messagetest.NewState(1), messagetest.NewState(2)).AppendTo(nil))
+	for kind := message.KindExport; kind <= message.KindRecovered; kind++ {
+		if kind.String() != "EarlierConfirmExport" {
+			samples = append(samples, messagetest.NewMessage(kind, messagetest.NewState(1), messagetest.NewState(2)).AppendTo(nil))
+		}
 	}
 	var reused transition.Statement
 	messagetest.RunFuzzTest(f, samples, messagetest.MakeReencoder(func(encoded []byte) (message.Message, error) {
