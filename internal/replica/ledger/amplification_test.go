@@ -25,11 +25,8 @@ func TestPartialExportsOfAnOversizedOrderApply(t *testing.T) {
 		items = append(items, buildLargeSplit(&states[index], receipt.MaxOutputs))
 	}
 	order := n.buildOrder(destination, states, items...)
-	selector := receipt.ItemSelector{Order: &order.request.Order}
 	for index, state := range states {
-		export := order.buildExport(state)
-		export.Order = selector.SelectItems([]int{index})
-		n.enqueueForgery(liar, issuer, export)
+		n.enqueueForgery(liar, issuer, order.buildPart(message.KindExport, index))
 		n.deliverMessages()
 		if n.nodes[issuer].IsRegistered(&state) {
 			t.Fatalf("the Export of item %d did not apply", index)
@@ -122,5 +119,70 @@ func TestUnrelatedConfirmExportsCauseNoEvaluation(t *testing.T) {
 			t.Fatalf("event counts are %v, expected %d settlements", counts, expected)
 		}
 		clear(n.blocked)
+	}
+}
+
+// reserveLargeOrders returns a network in which the issuer has two reservations that lack their last input, each with over 3 MB of outputs.
+func reserveLargeOrders(t *testing.T, issuer, liar label.LedgerID) (n *network, orders []*testOrder) {
+	const itemCount = 40
+	n = newBudgetedNetwork(t, 3)
+	for states := range slices.Chunk(n.settleOrder(liar, n.issueStates(issuer, 2*itemCount)), itemCount) {
+		var items []receipt.Item
+		for index := range states {
+			items = append(items, buildLargeSplit(&states[index], receipt.MaxOutputs))
+		}
+		orders = append(orders, n.buildOrder(liar, states, items...))
+		for index := range itemCount - 1 {
+			n.enqueueForgery(liar, issuer, orders[len(orders)-1].buildPart(message.KindExport, index))
+		}
+	}
+	n.blocked[route{issuer, liar}] = true
+	n.deliverMessages()
+	return n, orders
+}
+
+// buildPart returns a statement with only the item at index, for an order whose items have one input each.
+func (o *testOrder) buildPart(kind message.Kind, index int) *message.Message {
+	part := o.buildExport(o.states[index])
+	part.Kind, part.Reason, part.Order = kind, message.ReasonExpired, o.selector.SelectItems([]int{index})
+	return part
+}
+
+// Loading the reservations would use up the block's budget, and defer the transfer that follows the notices.
+func TestNoticesDoNotLoadAnIncompleteReservation(t *testing.T) {
+	const issuer, liar, noticeCount = 0, 1, 300
+	n, orders := reserveLargeOrders(t, issuer, liar)
+	transfer := n.buildOrder(issuer, n.settleOrder(2, n.issueStates(issuer, 1)))
+	for index := range noticeCount {
+		orderID := orders[index%2].id
+		n.enqueueForgery(liar, issuer, &message.Message{Kind: []message.Kind{message.KindSettleNotice, message.KindRecovered}[index/2%2], OrderID: orderID, OrderIDs: orderID[:]})
+	}
+	n.submitOrder(transfer)
+	counts := n.countEvents()
+	n.deliverInOneBlock(issuer, []label.LedgerID{liar, 2})
+	if counts[message.EventSettled] != 1 {
+		t.Errorf("event counts are %v, expected a settlement", counts)
+	}
+}
+
+// Each small step of an order writes its reservation again.
+func TestReservationStaysSmallAndKeepsItsOutputs(t *testing.T) {
+	const issuer, liar, maxRecordBytes = 0, 1, 300 << 10
+	n, orders := reserveLargeOrders(t, issuer, liar)
+	settled, returned := orders[0], orders[1]
+	if record, _ := n.nodes[issuer].store.NewBlobTable("reservations", len(settled.id)).Get(settled.id[:]); len(record) == 0 || len(record) > maxRecordBytes {
+		t.Fatalf("the reservation has %d bytes, expected 1 to %d", len(record), maxRecordBytes)
+	}
+	lastIndex := len(settled.states) - 1
+	n.enqueueForgery(liar, issuer, settled.buildPart(message.KindExport, lastIndex))
+	n.enqueueForgery(liar, issuer, &message.Message{Kind: message.KindSettleNotice, OrderID: settled.id})
+	for index := range lastIndex {
+		n.enqueueForgery(liar, issuer, returned.buildPart(message.KindReturn, index))
+		n.enqueueForgery(liar, issuer, returned.buildPart(message.KindRestore, index))
+	}
+	n.deliverMessages()
+	counts, expected := n.nodes[issuer].CountRecords(), len(settled.states)*receipt.MaxOutputs+len(returned.states)
+	if outputCount := n.nodes[issuer].store.NewBlobTable("reserved_outputs", len(receipt.ID{})).Len(); counts.RegistryEntries != expected || counts.Reservations+outputCount > 0 {
+		t.Errorf("the issuer has %+v and %d records of outputs, expected only %d entries", counts, outputCount, expected)
 	}
 }

@@ -20,10 +20,9 @@ func (n *network) useDiskOverflow(id label.LedgerID, memoryBytes int) (measureRe
 	const overflowPrefixSize = 8
 	spilled, err := overflow.New(n.t.TempDir())
 	n.requireNoError(err)
-	n.nodes[id] = newNode(id, n.nodes[id].Manifest(), memoryBytes, table.Options{Overflow: spilled})
+	n.t.Cleanup(func() { n.requireNoError(spilled.Close()) })
+	n.replaceNode(id, memoryBytes, 0, table.Options{Overflow: spilled})
 	store := n.nodes[id].store
-	n.t.Cleanup(func() { store.Close(); n.requireNoError(spilled.Close()) })
-	n.honest[id] = n.nodes[id].Ledger
 	return func() int64 {
 		size := store.SizeBytes()
 		scan, release := spilled.NewView()

@@ -83,11 +83,11 @@ type node struct {
 	lastEvents []message.Event
 }
 
-func newNode(id label.LedgerID, genesis *proof.Manifest, memoryBytes int, options table.Options) *node {
+func newNode(id label.LedgerID, genesis *proof.Manifest, memoryBytes, phaseWorkBytes int, options table.Options) *node {
 	store := table.NewStore(options)
 	created := ledger.New(ledger.Config{
 		ID: id, Genesis: genesis, Keyring: proof.NewKeyring(genesis, symbolic.Verifier{}),
-		TombstoneMemoryBytes: memoryBytes, ParkedStepMemoryBytes: memoryBytes,
+		TombstoneMemoryBytes: memoryBytes, ParkedStepMemoryBytes: memoryBytes, PhaseWorkBytes: phaseWorkBytes,
 	}, store, symbolic.Verifier{})
 	earlier := legacy.New(legacy.Config{
 		ID: id, Genesis: genesis, TombstoneMemoryBytes: memoryBytes, ParkedStepMemoryBytes: memoryBytes,
@@ -162,13 +162,20 @@ func newNetwork(t testing.TB, policies []proof.Policies, dishonest label.Set, me
 
 func (n *network) addLedger(genesis *proof.Manifest, isHonest bool, memoryBytes int) {
 	id := label.LedgerID(len(n.nodes))
-	created := newNode(id, genesis, memoryBytes, table.Options{})
+	created := newNode(id, genesis, memoryBytes, 0, table.Options{})
 	created.recorded = maybeStartRecording(n.t.Name(), id, genesis, memoryBytes)
 	n.t.Cleanup(created.store.Close)
 	n.nodes = append(n.nodes, created)
 	if isHonest {
 		n.honest[id] = created.Ledger
 	}
+}
+
+// replaceNode gives an honest ledger that has executed no block another configuration.
+func (n *network) replaceNode(id label.LedgerID, memoryBytes, phaseWorkBytes int, options table.Options) {
+	n.nodes[id] = newNode(id, n.nodes[id].Manifest(), memoryBytes, phaseWorkBytes, options)
+	n.honest[id] = n.nodes[id].Ledger
+	n.t.Cleanup(n.nodes[id].store.Close)
 }
 
 // disableSoundnessChecks is for a test whose duration they would dominate.

@@ -17,14 +17,16 @@ const orderLifetime = time.Minute
 
 // testOrder is a signed order with the states of all its inputs.
 type testOrder struct {
-	id      receipt.OrderID
-	request *message.Request
-	states  []receipt.State
+	id       receipt.OrderID
+	request  *message.Request
+	states   []receipt.State
+	selector receipt.ItemSelector
 }
 
 // signOrder adds the signatures of all owners to an order whose header is final.
 func signOrder(order *receipt.Order, states []receipt.State) *testOrder {
-	signed := &testOrder{order.ComputeID(networkID), &message.Request{Kind: message.RequestOrder, Order: *order}, states}
+	signed := &testOrder{id: order.ComputeID(networkID), request: &message.Request{Kind: message.RequestOrder, Order: *order}, states: states}
+	signed.selector.Order = &signed.request.Order
 	for key := range order.Signers {
 		if message.FindSignature(signed.request.Signatures, key) < 0 {
 			signed.request.Signatures = append(signed.request.Signatures, message.OwnerSignature{Owner: *key, Signature: symbolic.Signer(*key).Sign(signed.id)})

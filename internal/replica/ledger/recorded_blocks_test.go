@@ -114,7 +114,7 @@ func replayLedger(t *testing.T, recorded *recordedLedger) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	target := newNode(recorded.ID, genesis, recorded.MemoryBytes, table.Options{})
+	target := newNode(recorded.ID, genesis, recorded.MemoryBytes, 0, table.Options{})
 	defer target.store.Close()
 	for index, block := range recorded.Blocks {
 		var batches []ledger.PreparedBatch
@@ -180,6 +180,7 @@ func (r *recordedLedger) addBlock(context ledger.BlockContext, requests []ledger
 func recordTests(t *testing.T) {
 	t.Run("scripts", TestScripts)
 	t.Run("schedules", TestRandomSchedules)
+	t.Run("retirements", TestRetirementInRandomSchedules)
 	t.Run("upgrades", TestRandomSchedulesAcrossAnUpgrade)
 	if t.Failed() {
 		t.FailNow()

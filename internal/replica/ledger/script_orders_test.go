@@ -122,7 +122,7 @@ func (s *script) buildMessage(a *arguments) []byte {
 	}
 	states, sources := order.states, a.getLedgers("source")
 	if a.getBool("first-item-only") {
-		built.Order, states = (&receipt.ItemSelector{Order: &order.request.Order}).SelectItems([]int{0}), states[:1]
+		built.Order, states = order.selector.SelectItems([]int{0}), states[:1]
 	}
 	if sources.IsEmpty() && (built.Kind == message.KindExport || built.Kind == message.KindRestore) {
 		sources.Add(author)

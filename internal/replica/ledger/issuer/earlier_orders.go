@@ -236,6 +236,20 @@ func (r *Rules) resolveEarlierDigests() {
 			return
 		}
 	}
+	// A destination that never got the Export sends nothing that would discard these.
+	for _, key := range state.SelectKeys(r.preparedSettles, r.hasNoTransitLeft) {
+		r.discardPreparedSettle((*receipt.OrderID)(key))
+	}
+}
+
+// hasNoTransitLeft takes an expanded value of preparedSettles.
+func (r *Rules) hasNoTransitLeft(value []byte) bool {
+	for encoded := range slices.Chunk(value[preparedPrefixSize:], len(preparedOutput{})) {
+		if state.HasKey(r.digests, encoded[:state.DigestSize]) {
+			return false
+		}
+	}
+	return true
 }
 
 // resolveDigest reports whether the budget allows another call.

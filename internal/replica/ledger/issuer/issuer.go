@@ -18,9 +18,11 @@ type Registry struct {
 	// ledger has none: only this ledger can export it, so its record stands for the entry.
 	entries      state.RecordTable
 	reservations *table.Table // order ID -> reservation
-	settlements  *table.Table // order ID -> its destination and the other issuers that keep it, until a Forget
-	totals       *table.Table // hash of a kind -> IssuerTotal
-	warrants     warrantTables
+	// reservedOutputs maps the ID of a reserved input to its outputs, if they do not fit in the reservation.
+	reservedOutputs *table.Table
+	settlements     *table.Table // order ID -> its destination and the other issuers that keep it, until a Forget
+	totals          *table.Table // hash of a kind -> IssuerTotal
+	warrants        warrantTables
 
 	parkedSteps    *table.Table   // StepKey -> step
 	stepWaiters    state.Multimap // missing digest -> keys of the parked steps
@@ -35,12 +37,13 @@ type Registry struct {
 func DeclareRegistry(shared *state.State) *Registry {
 	store, limits := shared.Store, shared.Limits
 	return &Registry{
-		shared:       shared,
-		entries:      state.DeclareRecordTable(store, "registry_entries", "registry_entry_tails"),
-		reservations: store.NewBlobTable("reservations", state.OrderIDSize).SpillAbove(limits.OrderBytes),
-		settlements:  store.NewBlobTable("kept_settlements", state.OrderIDSize).SpillAbove(limits.OrderBytes),
-		totals:       store.NewBlobTable("totals", state.DigestSize),
-		warrants:     declareWarrantTables(store, limits.HotRecordBytes),
+		shared:          shared,
+		entries:         state.DeclareRecordTable(store, "registry_entries", "registry_entry_tails"),
+		reservations:    store.NewBlobTable("reservations", state.OrderIDSize).SpillAbove(limits.OrderBytes),
+		reservedOutputs: store.NewBlobTable("reserved_outputs", state.IDSize).SpillAbove(limits.ParkedBytes),
+		settlements:     store.NewBlobTable("kept_settlements", state.OrderIDSize).SpillAbove(limits.OrderBytes),
+		totals:          store.NewBlobTable("totals", state.DigestSize),
+		warrants:        declareWarrantTables(store, limits.HotRecordBytes),
 
 		parkedSteps:    store.NewBlobTable("parked_steps", len(StepKey{})).SpillAbove(limits.ParkedBytes),
 		stepWaiters:    state.DeclareMultimap(store, "step_waiters", len(StepKey{}), limits.ParkedBytes),

@@ -15,9 +15,9 @@ import (
 // HandleSettleNotice applies the short form of a Settle. One that finds no complete reservation has no effect,
 // because an honest destination sends it only after this issuer's ConfirmExport.
 func (r *Rules) HandleSettleNotice(author label.LedgerID, orderID *receipt.OrderID) {
-	reserved := r.loadReservation(orderID)
+	reserved := r.peekReservation(orderID)
 	switch {
-	case len(reserved.inputs) == 0:
+	case reserved.isEmpty():
 		r.applyPreparedSettle(author, orderID)
 		if r.relayedSteps.Len() > 0 {
 			key := makeStepKey(message.KindSettle, *orderID)
@@ -26,8 +26,11 @@ func (r *Rules) HandleSettleNotice(author label.LedgerID, orderID *receipt.Order
 			}
 		}
 	case reserved.destination != author:
-	case reserved.hasPartialOutputs || !r.settleReservation(reserved):
+	case reserved.hasPartialOutputs || !reserved.isComplete():
 		r.Output.AddIndexKey(indexkey.ForOrder(*orderID)) // It can be evidence.
+	case !r.settleReservation(r.loadReservation(orderID)):
+		r.Output.AddIndexKey(indexkey.ForOrder(*orderID))
+		reserved.hasPartialOutputs, reserved.isModified = true, true // A repetition would decode the outputs again.
 	}
 	r.retryReadySteps()
 }
@@ -51,7 +54,7 @@ func (r *Rules) settleReservation(reserved *reservation) bool {
 	r.outputs = r.outputs[:0]
 	for index := range reserved.inputs {
 		input := &reserved.inputs[index]
-		r.outputs = appendDecodedStates(r.outputs, input.outputs)
+		r.outputs = appendDecodedStates(r.outputs, r.getOutputs(input))
 		if index == 0 || input.position.Item != reserved.inputs[index-1].position.Item {
 			// Under a false count, the later inputs of a merge would give a second output with the same ID.
 			if input.position.Index > 0 && !reserved.hasPartialOutputs {
@@ -92,9 +95,10 @@ func (r *Rules) registerOutputs(reserved *reservation, outputs []receipt.State) 
 		if reserved.mode == receipt.ModeFast {
 			r.confirmFastOutputs(reserved, input)
 		}
-		if isTransferred := receipt.ID(input.outputs) == input.id; !isTransferred {
+		if isTransferred := receipt.ID(r.getOutputs(input)) == input.id; !isTransferred {
 			r.entries.DeleteRecord(input.id[:])
 		}
+		r.releaseOutputs(input)
 	}
 	for index := range outputs {
 		r.registerState(&outputs[index])
@@ -121,10 +125,11 @@ func (r *Rules) confirmFastOutputs(reserved *reservation, input *reservedInput) 
 	if reserved.destination == r.ID {
 		return
 	}
-	transit := r.computeTransit(reserved, input)
-	for offset := 0; offset < len(input.outputs); {
-		offset, _ = r.entry.state.DecodeAt(input.outputs, offset)                                                       // This ledger has encoded it.
-		r.notifyHolder(reserved.destination, message.KindConfirm, &reserved.orderID, &r.entry.state.ID, &transit, true) // The next default order waits for it.
+	// The next default order waits for each Confirm, so they are urgent.
+	transit, outputs := r.computeTransit(reserved, input), r.getOutputs(input)
+	for offset := 0; offset < len(outputs); {
+		offset, _ = r.entry.state.DecodeAt(outputs, offset) // This ledger has encoded it.
+		r.notifyHolder(reserved.destination, message.KindConfirm, &reserved.orderID, &r.entry.state.ID, &transit, true)
 	}
 }
 

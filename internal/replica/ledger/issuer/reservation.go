@@ -21,8 +21,12 @@ const (
 	inputReturning
 )
 
-// maxReservedOutputBytes exceeds the outputs of every valid order. The partial Exports of an invalid one can each be valid.
-const maxReservedOutputBytes = 4 << 20
+const (
+	// maxReservedOutputBytes exceeds the outputs of every valid order. The partial Exports of an invalid one can each be valid.
+	maxReservedOutputBytes = 4 << 20
+	// maxInlineOutputBytes bounds the outputs in a reservation's own record, which each step of its order can write again.
+	maxInlineOutputBytes = 128 << 10
+)
 
 // orderOutline is what an issuer keeps of an order's header.
 type orderOutline struct {
@@ -47,14 +51,18 @@ func (o *orderOutline) decode(reader *codec.Reader) {
 type reservation struct {
 	orderID receipt.OrderID
 	orderOutline
-	// hasPartialOutputs means that a merge has other issuers' backing, so only the long form of the Settle gives its output.
+	// hasPartialOutputs means that only the long form of the Settle gives the outputs, as when a merge has other issuers' backing.
 	hasPartialOutputs bool
 	// isRecovered means that another issuer has registered the order. It counts once the destination is retired.
 	isRecovered bool
-	// inputs is empty if the order has no reservation. It is sorted by position.
-	inputs []reservedInput
+	// outputBytes counts the outputs of all inputs that have been added.
+	outputBytes int
+	// inputs is sorted by position. Until decodeInputs, encodedInputs and wasComplete stand for it.
+	inputs        []reservedInput
+	encodedInputs []byte
+	wasComplete   bool
 
-	// buffer holds the outputs of inputs.
+	// buffer holds the outputs of the inputs that were added since the decoding.
 	buffer               []byte
 	isLoaded, isModified bool
 }
@@ -65,7 +73,7 @@ type reservedInput struct {
 	source   label.LedgerID
 	phase    inputPhase
 	// outputs holds the encoded outputs of the input's item that carry this issuer's backing. For a merge it
-	// is the output with only this issuer's share of this input.
+	// is the output with only this issuer's share of this input. If a reserved input has none, they are in Registry.reservedOutputs.
 	outputs []byte
 }
 
@@ -88,20 +96,48 @@ func (v *reservation) findInput(position receipt.Position, phases ...inputPhase)
 }
 
 // addInput copies the outputs of input.
-func (v *reservation) addInput(input reservedInput) {
-	if len(v.buffer)+len(input.outputs) > maxReservedOutputBytes {
-		input.phase, input.outputs = inputDeclined, nil
+func (r *Rules) addInput(v *reservation, input reservedInput) {
+	outputs := input.outputs
+	v.outputBytes, input.outputs = v.outputBytes+len(outputs), nil
+	switch {
+	case input.phase == inputDeclined || v.outputBytes > maxReservedOutputBytes:
+		input.phase = inputDeclined
+	case v.outputBytes > maxInlineOutputBytes:
+		r.reservedOutputs.Put(input.id[:], outputs)
+	default:
+		v.buffer = append(v.buffer, outputs...)
+		input.outputs = v.buffer[len(v.buffer)-len(outputs):]
 	}
-	v.buffer = append(v.buffer, input.outputs...)
-	input.outputs = v.buffer[len(v.buffer)-len(input.outputs):]
 	index, _ := v.searchInput(input.position)
 	v.inputs, v.isModified = slices.Insert(v.inputs, index, input), true
 }
 
+// getOutputs takes a reserved input. The result is valid until the next call of releaseOutputs.
+func (r *Rules) getOutputs(input *reservedInput) []byte {
+	if len(input.outputs) > 0 {
+		return input.outputs
+	}
+	outputs, _ := r.reservedOutputs.Get(input.id[:])
+	r.ChargeWork(len(outputs))
+	return outputs
+}
+
+func (r *Rules) releaseOutputs(input *reservedInput) {
+	if len(input.outputs) == 0 {
+		r.reservedOutputs.Delete(input.id[:])
+	}
+	input.outputs = nil
+}
+
+// isEmpty reports whether the order has no reservation.
+func (v *reservation) isEmpty() bool { return len(v.inputs)+len(v.encodedInputs) == 0 }
+
 // isComplete reports whether all of this issuer's inputs are reserved.
 func (v *reservation) isComplete() bool {
-	return len(v.inputs) > 0 && len(v.inputs) == v.inputCount &&
-		!slices.ContainsFunc(v.inputs, func(input reservedInput) bool { return input.phase != inputReserved })
+	if len(v.inputs) == 0 {
+		return len(v.encodedInputs) > 0 && v.wasComplete
+	}
+	return len(v.inputs) == v.inputCount && !slices.ContainsFunc(v.inputs, func(input reservedInput) bool { return input.phase != inputReserved })
 }
 
 func (v *reservation) namesAnyOf(ledgers label.Set) bool {
@@ -110,6 +146,7 @@ func (v *reservation) namesAnyOf(ledgers label.Set) bool {
 
 func (v *reservation) appendTo(buffer []byte) []byte {
 	buffer = codec.AppendBool(codec.AppendBool(v.orderOutline.appendTo(buffer), v.hasPartialOutputs), v.isRecovered)
+	buffer = codec.AppendCount(codec.AppendBool(buffer, v.isComplete()), v.outputBytes)
 	for index := range v.inputs {
 		input := &v.inputs[index]
 		buffer = codec.AppendBytes(append(state.AppendPosition(buffer, input.position), byte(input.source), byte(input.phase)), input.outputs)
@@ -120,24 +157,35 @@ func (v *reservation) appendTo(buffer []byte) []byte {
 
 func peekLastInputID(encoded []byte) []byte { return encoded[len(encoded)-state.IDSize:] }
 
-// decode copies value, which is empty if the order has no reservation.
+// decode aliases value, which is empty if the order has no reservation.
 func (v *reservation) decode(value []byte) {
-	v.buffer, v.inputs = append(v.buffer[:0], value...), v.inputs[:0]
-	v.hasPartialOutputs, v.isRecovered = false, false
+	v.decodeHeader(value)
+	v.decodeInputs()
+}
+
+func (v *reservation) decodeHeader(value []byte) {
+	v.buffer, v.inputs, v.encodedInputs = v.buffer[:0], v.inputs[:0], nil
+	v.hasPartialOutputs, v.isRecovered, v.outputBytes = false, false, 0
 	if len(value) == 0 {
 		return
 	}
-	reader := codec.NewReader(v.buffer)
+	reader := codec.NewReader(value)
 	v.orderOutline.decode(&reader)
-	v.hasPartialOutputs, v.isRecovered = reader.ReadBool(), reader.ReadBool()
-	for reader.Len() > 0 {
+	v.hasPartialOutputs, v.isRecovered, v.wasComplete, v.outputBytes = reader.ReadBool(), reader.ReadBool(), reader.ReadBool(), int(reader.ReadUvarint())
+	v.encodedInputs = value[reader.Offset():]
+	state.CheckStoredValue("reservation", reader.Err())
+}
+
+func (v *reservation) decodeInputs() {
+	for reader := codec.NewReader(v.encodedInputs); reader.Len() > 0; {
 		v.inputs = state.ExtendSlice(v.inputs)
 		input := &v.inputs[len(v.inputs)-1]
 		input.position, input.source, input.phase = state.ReadPosition(&reader), label.LedgerID(reader.ReadUint8()), inputPhase(reader.ReadUint8())
 		input.outputs = reader.ReadBytes()
 		reader.ReadInto(input.id[:])
+		state.CheckStoredValue("reserved input", reader.Err())
 	}
-	state.CheckStoredValue("reservation", reader.Err())
+	v.encodedInputs = nil
 }
 
 func (r *Registry) readReservation(orderID *receipt.OrderID, destination *reservation) *reservation {
@@ -147,14 +195,23 @@ func (r *Registry) readReservation(orderID *receipt.OrderID, destination *reserv
 	return destination
 }
 
-// loadReservation returns r.current, which is valid until the next call.
-func (r *Rules) loadReservation(orderID *receipt.OrderID) *reservation {
+// peekReservation is loadReservation in constant time, for a message that only names an order. The inputs may not be decoded.
+func (r *Rules) peekReservation(orderID *receipt.OrderID) *reservation {
 	if !r.current.isLoaded || r.current.orderID != *orderID {
 		r.FlushReservation()
-		r.readReservation(orderID, &r.current).isLoaded = true
-		r.ChargeWork(len(r.current.buffer))
+		value, _ := r.reservations.Get(orderID[:])
+		r.current.orderID, r.current.isLoaded = *orderID, true
+		r.current.decodeHeader(value)
 	}
 	return &r.current
+}
+
+// loadReservation returns r.current, which is valid until the next call.
+func (r *Rules) loadReservation(orderID *receipt.OrderID) *reservation {
+	reserved := r.peekReservation(orderID)
+	r.ChargeWork(len(reserved.encodedInputs))
+	reserved.decodeInputs()
+	return reserved
 }
 
 // FlushReservation stores the last reservation that the block has used. It must precede the end of the block.

@@ -33,9 +33,10 @@ func (r *Rules) maybeQueueResolution(reserved *reservation) {
 // this ledger has sealed their destination, so the message needs no proof of the retirement.
 func (r *Rules) HandleRecovered(recovered *block.Message) {
 	for orderID := range slices.Chunk(recovered.OrderIDs, state.OrderIDSize) {
-		reserved := r.loadReservation((*receipt.OrderID)(orderID))
+		reserved := r.peekReservation((*receipt.OrderID)(orderID))
 		keepers := block.SelectKeepingIssuers(reserved.issuers, reserved.destination, reserved.mode)
 		if reserved.isComplete() && !reserved.isRecovered && keepers.Contains(recovered.Author) {
+			r.loadReservation(&reserved.orderID)
 			reserved.isRecovered, reserved.isModified = true, true
 			r.maybeQueueResolution(reserved)
 		}

@@ -137,7 +137,7 @@ func (r *Rules) applyExport(s *step, reserved *reservation) bool {
 	}
 	reserved.orderOutline = s.outline
 	reserved.hasPartialOutputs = reserved.hasPartialOutputs || s.isMerged && s.outline.issuers.Len() > 1
-	reserved.addInput(reservedInput{input.ID, s.positions[0], s.author, phase, s.outputs})
+	r.addInput(reserved, reservedInput{input.ID, s.positions[0], s.author, phase, s.outputs})
 	r.secondSpends.recordExport(input, r.entries.Heads.Len())
 	switch {
 	case !reserved.isComplete():
@@ -160,7 +160,8 @@ func (r *Rules) computeTransit(reserved *reservation, input *reservedInput) rece
 }
 
 func (r *Rules) returnInput(reserved *reservation, input *reservedInput) {
-	input.phase, input.outputs, reserved.isModified = inputReturning, nil, true
+	r.releaseOutputs(input)
+	input.phase, reserved.isModified = inputReturning, true
 	if !r.stepWaiters.IsEmpty() {
 		r.wakeSteps(receipt.ReturnedDigest(r.computeTransit(reserved, input)))
 	}
