@@ -26,6 +26,9 @@ func (c *Context) emitReceipts(event *message.Event, statesAndLabels [][]byte) {
 
 // IndexStatement lets the archive find a received statement by its order and by the receipts that it consumes or produces.
 func (c *Context) IndexStatement(statement *Message) {
+	if statement.Author == c.ID {
+		return // It is in no block's payload, so a rebuilt index would lack its keys.
+	}
 	if statement.Kind == message.KindSettle {
 		statement.EnsureSteps()
 	}

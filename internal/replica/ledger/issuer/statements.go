@@ -29,9 +29,7 @@ func iterateSteps(statement *block.Message) iter.Seq[[]transition.Step] {
 
 // HandleStatement applies or parks each step of a statement from its author's channel.
 func (r *Rules) HandleStatement(statement *block.Message) {
-	if statement.Author != r.ID {
-		r.IndexStatement(statement)
-	}
+	r.IndexStatement(statement)
 	if len(statement.States) > 1 {
 		for index := range statement.States {
 			r.entries.PrefetchRecord(statement.States[index].ID[:])
