@@ -89,7 +89,9 @@ func (r *Registry) ScanReservations(visit func(Reservation) bool) {
 // IsResolvingRetirements reports whether this ledger still has work that needs no further message, and
 // that can change what ScanStranded or CountUnlocatedDigests returns.
 func (r *Registry) IsResolvingRetirements() bool {
-	return r.HasPendingScan() || !r.shared.GetLedgerSet(state.SettingUnsentSeals).IsEmpty() || r.shared.GetSetting(state.SettingDigestCleanup) != nil
+	// A deferred Export can release a chain of parked steps that ends at a retired ledger.
+	hasDeferredSteps := slices.ContainsFunc(r.shared.GetSetting(state.SettingDeferredStatements), func(counterByte byte) bool { return counterByte != 0 })
+	return hasDeferredSteps || r.HasPendingScan() || !r.shared.GetLedgerSet(state.SettingUnsentSeals).IsEmpty() || r.shared.GetSetting(state.SettingDigestCleanup) != nil
 }
 
 // HasParkedExport reports whether an Export to one of retired waits for a statement that may be in transit.
