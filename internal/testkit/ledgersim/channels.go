@@ -86,9 +86,13 @@ func (w *world) relayStatement() {
 	if err != nil || len(parsed.States) == 0 {
 		return
 	}
+	if issuers := drawElement(w, parsed.States...).Backing.Issuers().Intersect(allLedgers); !issuers.IsEmpty() {
+		w.submitRelay(w.drawMember(issuers), statement)
+	}
+}
+
+func (w *world) submitRelay(issuer label.LedgerID, statement sentStatement) {
 	chain := prooftest.Chain{Ledger: statement.author}
 	relay := proof.Relay{Statements: []proof.StatementProof{chain.ProveMessage(statement.receiver, statement.encoded)}}
-	if issuers := drawElement(w, parsed.States...).Backing.Issuers().Intersect(allLedgers); !issuers.IsEmpty() {
-		w.submitRequest(w.drawMember(issuers), message.Request{Kind: message.RequestRelay, Payload: relay.AppendTo(nil)})
-	}
+	w.submitRequest(issuer, message.Request{Kind: message.RequestRelay, Payload: relay.AppendTo(nil)})
 }

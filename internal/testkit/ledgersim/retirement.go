@@ -9,6 +9,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
+	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
@@ -22,11 +23,11 @@ import (
 // maxPollCount bounds the waits of one run of the command.
 const maxPollCount = 2000
 
-// injectFailure crashes a ledger, retires it, or both. A retired ledger that has not crashed keeps running.
-func (w *world) injectFailure() {
-	failed := w.drawFailedLedger()
-	if w.getHealthyLedgers().Subtract(label.NewSet(failed)).Len() < 2 {
-		return
+// maybeInjectFailure crashes a ledger, retires it, or both. A retired ledger that has not crashed keeps running.
+func (w *world) maybeInjectFailure() bool {
+	failed, found := w.drawFailedLedger()
+	if !found || w.getHealthyLedgers().Subtract(label.NewSet(failed)).Len() < 2 {
+		return false
 	}
 	if w.drawPercent(60) {
 		w.tracef("ledger %d crashes", failed)
@@ -39,23 +40,38 @@ func (w *world) injectFailure() {
 			w.submitRequest(failed, message.Request{Kind: message.RequestRetire, Payload: encoded})
 		}
 	}
+	return true
 }
 
 // drawFailedLedger prefers a ledger that has told only some issuers of a settlement.
-func (w *world) drawFailedLedger() label.LedgerID {
+func (w *world) drawFailedLedger() (_ label.LedgerID, found bool) {
 	candidates := allLedgers.Subtract(w.retired)
-	failed := w.drawMember(candidates)
 	for sender := range candidates.All() {
 		for _, batch := range slices.Concat(w.channels[sender][:]...) {
 			for _, encoded := range batch.messages {
-				kind := wire.PeekKind(encoded)
-				if kind == message.KindRecovered || (kind == message.KindSettle || kind == message.KindSettleNotice) && w.drawPercent(20) {
-					failed = sender
+				if w.drawPercent(w.computeFailurePercent(sender, encoded)) {
+					return sender, true
 				}
 			}
 		}
 	}
-	return failed
+	return w.drawMember(candidates), w.drawPercent(3)
+}
+
+// computeFailurePercent is positive for a message that gives an issuer a settlement which another one has registered.
+func (w *world) computeFailurePercent(sender label.LedgerID, encoded []byte) int {
+	if kind := wire.PeekKind(encoded); kind != message.KindRecovered && kind != message.KindSettle && kind != message.KindSettleNotice {
+		return 0
+	}
+	statement, err := transition.ParseStatement(prooftest.Network, sender, encoded)
+	if statement.Kind == message.KindRecovered {
+		return 20
+	}
+	isRegistration := func(event *message.Event) bool { return event.Kind == message.EventRegistered }
+	if order := w.ordersByID[statement.OrderID]; err == nil && order != nil && slices.ContainsFunc(slices.Concat(order.events[:]...), isRegistration) {
+		return 10 * (order.getHeader().Issuers.Len() - 1)
+	}
+	return 0
 }
 
 func (w *world) signRetirement(retired label.LedgerID) *proof.Retirement {

@@ -22,7 +22,7 @@ type observations struct {
 	controllers map[receipt.Digest]label.Set
 	// confirmedVersions has the highest version that each ledger has shown as confirmed by an honest issuer.
 	confirmedVersions map[receiptSlot]uint64
-	// unconfirmedCopies has the ledgers in the labels of the unconfirmed copies that each slot has taken.
+	// unconfirmedCopies has the label's ledgers for each slot whose last state has arrived unconfirmed.
 	unconfirmedCopies map[receiptSlot]label.Set
 	declaredFaulty    label.Set
 }
@@ -65,6 +65,10 @@ func (w *world) observeBlock(id label.LedgerID, events []message.Event, output *
 			for index, input := range event.Inputs {
 				w.observeCopy(id, &order.Inputs[index], &event.Receipts[input.FirstOutput])
 			}
+		case message.EventRestored:
+			for index := range event.Receipts {
+				w.observeCopy(id, &event.Receipts[index].State, &event.Receipts[index])
+			}
 		case message.EventReclaimed:
 			w.genuineness.RecordReclaim(event)
 		case message.EventRefused:
@@ -79,10 +83,12 @@ func (w *world) observeBlock(id label.LedgerID, events []message.Event, output *
 	}
 }
 
-// observeCopy notes an input that ledger id has saved without its issuers' confirmation.
+// observeCopy notes whether ledger id has saved or restored input without its issuers' confirmation.
 func (w *world) observeCopy(id label.LedgerID, input *receipt.State, output *message.ReceiptView) {
-	if slot := (receiptSlot{id, input.ID, input.Backing.Issuers()}); !output.Confirmed {
-		w.unconfirmedCopies[slot] = w.unconfirmedCopies[slot].Union(output.Label.Ledgers())
+	slot := receiptSlot{id, input.ID, input.Backing.Issuers()}
+	delete(w.unconfirmedCopies, slot)
+	if !output.Confirmed {
+		w.unconfirmedCopies[slot] = output.Label.Ledgers()
 	}
 }
 
@@ -153,9 +159,6 @@ func (w *world) checkLabels(id label.LedgerID) {
 		graph := view.Label.Ledgers()
 		if expected := w.controllers[view.digest]; !expected.IsSubsetOf(graph.Union(view.Label.Removed)) {
 			w.requireNoError(soundness.LabelListsControllers.Errorf("receipt %v at ledger %d has label %v, expected %v", view.State.ID, id, view.Label, expected))
-		}
-		if len(view.Label.Entries) != graph.Len() {
-			w.requireNoError(soundness.LabelBounded.Errorf("receipt %v at ledger %d has label %v", view.State.ID, id, view.Label))
 		}
 		slot := receiptSlot{id, view.State.ID, view.State.Backing.Issuers()}
 		if view.Confirmed && !slot.issuers.IsSubsetOf(w.dishonest) {

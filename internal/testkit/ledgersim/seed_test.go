@@ -3,8 +3,10 @@ package ledgersim
 import (
 	"bytes"
 	"flag"
+	"io"
 	"maps"
 	"os"
+	"regexp"
 	"runtime/debug"
 	"slices"
 	"testing"
@@ -16,6 +18,7 @@ var (
 	firstSeed       = flag.Uint64("seed", 0, "first seed")
 	seedCount       = flag.Uint64("seeds", 600, "number of seeds")
 	maxFailureCount = flag.Int("max-failures", 1, "number of failed seeds after which the run stops")
+	expectedFailure = flag.String("expected-failure", "", "regular expression for the only failures that count; a planted bug can cause others first")
 	printsTrace     = flag.Bool("print-trace", false, "run only the first seed, and print its trace")
 )
 
@@ -31,7 +34,15 @@ func TestSeeds(t *testing.T) {
 		}
 		return
 	}
-	summary := sim.RunSeeds(RunSeed, *firstSeed, *seedCount, *maxFailureCount)
+	pattern := regexp.MustCompile(*expectedFailure)
+	runSeed := func(seed uint64, trace io.Writer) (sim.Coverage, error) {
+		coverage, err := RunSeed(seed, trace)
+		if err != nil && !pattern.MatchString(err.Error()) {
+			coverage["ignored_failures"], err = 1, nil
+		}
+		return coverage, err
+	}
+	summary := sim.RunSeeds(runSeed, *firstSeed, *seedCount, *maxFailureCount)
 	for _, name := range slices.Sorted(maps.Keys(summary.Coverage)) {
 		if testing.Verbose() {
 			t.Logf("%s %d", name, summary.Coverage[name])

@@ -31,6 +31,7 @@ func (w *world) checkTermination() {
 	w.retireLedgers(failed)
 	w.crashed = failed
 	w.expireOrders(2*maxOrderLifetime, 2*maxOrderLifetime, time.Minute, 3*time.Hour, time.Minute, time.Minute, time.Minute)
+	w.requireNoError(w.outcomes.CheckOutcomes(w.dishonest, w.retired))
 	w.checkConservation()
 	w.checkWatchesEnd()
 	w.requireNoError(w.outcomes.CheckOutcomes(w.dishonest, w.retired))

@@ -21,7 +21,6 @@ const (
 	receiptsPerIssuer = 3
 	unitsPerReceipt   = 2
 	allUnits          = 1<<(receiptsPerIssuer*unitsPerReceipt) - 1
-	ownerCount        = 3
 	maxOrderLifetime  = 4 * time.Second
 )
 
@@ -43,7 +42,7 @@ func (o *knownOrder) listLedgers() label.Set {
 }
 
 func (w *world) issueReceipts() {
-	for issuer := range label.NewRangeSet(issuerCount).All() {
+	for issuer := range label.NewRangeSet(w.issuerCount).All() {
 		request := message.Request{Kind: message.RequestIssue}
 		for index := range receiptsPerIssuer {
 			quantity := uint64(1<<unitsPerReceipt-1) << (index * unitsPerReceipt)
@@ -55,14 +54,14 @@ func (w *world) issueReceipts() {
 	}
 }
 
-func (w *world) drawOwner() receipt.PublicKey { return sim.Owner(w.random.IntN(ownerCount)) }
+func (w *world) drawOwner() receipt.PublicKey { return sim.Owner(w.random.IntN(w.ownerCount)) }
 
 func (w *world) drawRecentOrder() *knownOrder { return w.orders[w.drawRecentIndex(len(w.orders))] }
 
 // drawActiveState includes the forgeries that ledgers have saved.
-func (w *world) drawActiveState() (receipt.State, bool) {
+func (w *world) drawActiveState(ledgers label.Set) (receipt.State, bool) {
 	for range 4 {
-		if views := w.views[w.drawMember(allLedgers)]; len(views) > 0 {
+		if views := w.views[w.drawMember(ledgers)]; len(views) > 0 {
 			if view := drawElement(w, views...); view.Status == message.StatusActive {
 				return view.State, true
 			}
@@ -71,11 +70,11 @@ func (w *world) drawActiveState() (receipt.State, bool) {
 	return receipt.State{}, false
 }
 
-// buildRandomOrder adds up to three ACTIVE states of any ledgers to first.
+// buildRandomOrder adds up to three ACTIVE states to first, of its ledger or of any.
 func (w *world) buildRandomOrder(first receipt.State) (receipt.Order, []receipt.State) {
-	inputs := []receipt.State{first}
+	inputs, sources := []receipt.State{first}, drawElement(w, allLedgers, allLedgers, label.NewSet(first.Controller))
 	for range 3 {
-		input, found := w.drawActiveState()
+		input, found := w.drawActiveState(sources)
 		if found && w.drawPercent(w.basketPercent) && !slices.ContainsFunc(inputs, func(other receipt.State) bool { return other.ID == input.ID }) {
 			inputs = append(inputs, input)
 		}
@@ -150,7 +149,7 @@ func (w *world) addOrder(order receipt.Order, inputs []receipt.State, isSigned b
 
 // submitRandomOrder sometimes omits a source.
 func (w *world) submitRandomOrder() {
-	first, found := w.drawActiveState()
+	first, found := w.drawActiveState(allLedgers)
 	if !found {
 		return
 	}

@@ -19,8 +19,9 @@ import (
 
 const (
 	ledgerCount  = 5
-	issuerCount  = 4
 	stepsPerSeed = 500
+	// minWorkBytes is a budget that still exceeds the largest record, as the rules require.
+	minWorkBytes = 700
 	startTime    = receipt.Timestamp(1_800_000_000_000_000)
 )
 
@@ -47,6 +48,8 @@ type world struct {
 	requestCount int
 	// dropPercent of a dishonest ledger's messages are lost. basketPercent is the chance of each further input.
 	dropPercent, basketPercent int
+	// With few issuers and owners, receipts return to their sources more often, and more baskets can be fast.
+	issuerCount, ownerCount int
 	observations
 }
 
@@ -63,7 +66,12 @@ func convertPanic(cause any) violation {
 
 // RunSeed runs the schedule of seed, which has seed modulo 3 dishonest ledgers, and crashes
 // or retires up to three ledgers at random steps. trace may be nil.
-func RunSeed(seed uint64, trace io.Writer) (coverage sim.Coverage, err error) {
+func RunSeed(seed uint64, trace io.Writer) (sim.Coverage, error) {
+	return runWorld(seed, trace, func(w *world) { w.runRandomSchedule(int(seed % 3)) })
+}
+
+// runWorld returns the first violation in body.
+func runWorld(seed uint64, trace io.Writer, body func(*world)) (coverage sim.Coverage, err error) {
 	w := &world{
 		random: rand.New(rand.NewPCG(seed, 0)), trace: trace, coverage: sim.Coverage{},
 		retirements: map[label.LedgerID][]byte{}, client: newClient(), observations: makeObservations(),
@@ -72,39 +80,48 @@ func RunSeed(seed uint64, trace io.Writer) (coverage sim.Coverage, err error) {
 		if cause := recover(); cause != nil {
 			coverage, err = w.coverage, fmt.Errorf("seed %d: %w", seed, convertPanic(cause).error)
 		}
+		for _, created := range w.nodes {
+			if created != nil {
+				created.store.Close()
+			}
+		}
 	}()
-	for w.dishonest.Len() < int(seed%3) {
+	body(w)
+	return w.coverage, nil
+}
+
+func (w *world) runRandomSchedule(dishonestCount int) {
+	for w.dishonest.Len() < dishonestCount {
 		w.dishonest.Add(w.drawMember(allLedgers))
 	}
 	w.dropPercent, w.basketPercent = w.random.IntN(3)*15, 15+w.random.IntN(3)*30
+	w.issuerCount, w.ownerCount = drawElement(w, 1, 2, 4, 4, 5), drawElement(w, 1, 3, 3)
 	w.tracef("the dishonest ledgers are %v", w.dishonest)
-	w.createNodes()
-	for _, created := range w.nodes {
-		defer created.store.Close()
+	policies := make([]proof.Policies, ledgerCount)
+	for index := range policies {
+		policies[index] = proof.Policies{RequireConfirmed: w.drawPercent(30), ManualEndorsement: w.drawPercent(30)}
 	}
+	// Small limits move records to the disk, and make blocks defer their work.
+	w.createNodes(policies, drawElement(w, 0, 0, 256), drawElement(w, 0, minWorkBytes, 1500, 3000))
 	w.issueReceipts()
 	failureStep, failureCount := w.random.IntN(stepsPerSeed), w.random.IntN(4)
 	for step := range stepsPerSeed {
-		if step >= failureStep && failureCount > 0 && w.drawPercent(8) {
-			w.injectFailure()
+		if step >= failureStep && failureCount > 0 && w.maybeInjectFailure() {
 			failureCount--
 		}
 		w.runRandomStep()
 	}
 	w.checkTermination()
-	return w.coverage, nil
 }
 
-func (w *world) createNodes() {
+func (w *world) createNodes(policies []proof.Policies, memoryBytes, workBytes int) {
 	w.manifest = prooftest.NewManifest(ledgerCount)
 	for id := range allLedgers.All() {
 		info := &w.manifest.Ledgers[id]
 		info.OperatorKey = sim.OperatorSigner(id).PublicKey()
-		info.Policies = proof.Policies{RequireConfirmed: w.drawPercent(30), ManualEndorsement: w.drawPercent(30)}
+		info.Policies = policies[id]
 	}
 	w.manifest.Sign(prooftest.Authority)
-	// Small limits move records to the disk, and make blocks defer their work. A budget must exceed the largest record.
-	memoryBytes, workBytes := drawElement(w, 0, 0, 256), drawElement(w, 0, 700, 1500, 3000)
 	w.tracef("the memory limit is %d bytes, and the budget %d", memoryBytes, workBytes)
 	for id := range allLedgers.All() {
 		w.nodes[id] = newNode(id, w.manifest, memoryBytes, workBytes)

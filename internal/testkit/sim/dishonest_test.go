@@ -23,17 +23,13 @@ func TestDishonestSeeds(t *testing.T) { runAndReportSeeds(t, RunDishonestSeed, *
 func TestDishonestPlantedBugs(t *testing.T) {
 	const evidenceFile, unsound, framed = "../../../proof/evidence_verify.go", "soundness violation", "evidence against honest ledger"
 	bugs := []planted.Bug{
-		{Name: "endorse_unconfirmed", File: "../../replica/ledger/endorsement.go", Old: " || !holder.isConfirmed() ||", New: " ||", ExpectedOutput: unsound},
+		{Name: "endorse_unconfirmed", File: "../../replica/ledger/block/events.go", Old: " || !holder.IsConfirmed() ||", New: " ||", ExpectedOutput: unsound},
 		{
-			Name: "registry_confirms_twice", File: "../../replica/ledger/registry.go", ExpectedOutput: unsound,
-			Old: "l.registry.Delete(consumed[", New: "hasKey(l.registry, consumed[",
+			Name: "label_relies_on_sender", File: "../../replica/ledger/destination/settlement.go", ExpectedOutput: unsound,
+			Old: "joined.AddEdge(input.Controller, order.Header.Destination)", New: "joined.AddLedger(order.Header.Destination)",
 		},
 		{
-			Name: "label_relies_on_sender", File: "../../replica/ledger/settlement_plan.go", ExpectedOutput: unsound,
-			Old: "joined.AddEdge(state.Controller, destination)", New: "joined.AddLedger(destination)",
-		},
-		{
-			Name: "challenge_never_overdue", File: "../../replica/ledger/challenge.go", ExpectedOutput: "has not marked the gap",
+			Name: "challenge_never_overdue", File: "../../replica/ledger/faults/challenge.go", ExpectedOutput: "has not marked the gap",
 			Old: "open.replyCount++", New: "",
 		},
 		{
@@ -43,12 +39,7 @@ func TestDishonestPlantedBugs(t *testing.T) {
 			TestArguments: []string{".", "-run", "TestDishonestSeeds", "-max-failures", "60"},
 		},
 		{
-			Name: "prepared_settle_overflows", File: "../../replica/ledger/prepared_settle.go", ExpectedOutput: "record is too large",
-			Old: "value[expandedFlagOffset] != 0 || len(value)+len(outputs) > l.getMaxPreparedSettleSize()",
-			New: `len(value)+len(outputs) > l.getMaxPreparedSettleSize() { panic("record is too large") } else if value[expandedFlagOffset] != 0`,
-		},
-		{
-			Name: "early_fault_is_dropped", File: "../../replica/ledger/faults.go", ExpectedOutput: "faulty, expected",
+			Name: "early_fault_is_dropped", File: "../../replica/ledger/faults/accusations.go", ExpectedOutput: "faulty, expected",
 			Old: "forwarded.FaultKind == message.RequestDeclareFaulty || ",
 		},
 		{Name: "evidence_ignores_version", File: evidenceFile, Old: " && other.Version == state.Version", ExpectedOutput: framed},

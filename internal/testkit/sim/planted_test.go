@@ -19,7 +19,7 @@ func TestPlantedBugs(t *testing.T) {
 			"return c.CanServeReads() && c.hasCurrentKey()", "return c.start.isFinished && c.err == nil && c.hasCurrentKey()"},
 		{"lost_position_trusted", "TestDamageSeeds", "../../replica/storage/position.go", "position.hasValidCopy ||", "true ||"},
 		{"repair_omits_index_keys", "TestLogRepair", "../../replica/statesync/log_repair.go", "(nil, result.ListIndexKeys())", "(nil, nil)"},
-		{"statement_keys_not_derived", randomSeeds, "../../replica/archive/keys.go", "collector.addStatement(delivery.Sender(), encoded)", "_ = encoded"},
+		{"statement_keys_not_derived", randomSeeds, "../../replica/archive/keys.go", "collector.addStatement(author, encoded)", "_, _ = author, encoded"},
 		{"unindexed_blocks_ignored", "TestCompactionSeeds", "../../replica/storage/index_build.go", "source == nil || source.lastTime < query.minTime", "true"},
 		{"mark_ignored", "TestOldDiskSeeds", "../../replica/consensus/mark.go", "expected.isAheadOf(actual)", "false"},
 		{"file_identity_ignored", "TestOldDiskSeeds", "../../replica/storage/mark.go", "case identity == expectedIdentity:", "case true:"},
@@ -36,7 +36,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"no_disk_probe", "TestEquallySlowReplicas", "../../replica/consensus/own_stall.go", "c.syncState()", ""},
 		{"no_pace_timeout", "TestBacklogs/crawling_leader/requests", "../../replica/consensus/pace.go", "blockAllowance = 125 * time.Millisecond", "blockAllowance = time.Hour"},
 		{"proposal_resent_on_timer", "TestBacklogs/large_proposal", "../../replica/consensus/ping.go", "len(c.round.proposalFrame) >= min(largeFrameBytes, c.congestionWindow/4)", "false"},
-		{"dispute_on_silence", "TestCensoringLeaderCausesNoDispute", "../../replica/ledger/dispute.go", "SilenceTimeout = time.Minute", "SilenceTimeout = 0"},
+		{"dispute_on_silence", "TestCensoringLeaderCausesNoDispute", "../../replica/ledger/block/probe.go", "SilenceTimeout = time.Minute", "SilenceTimeout = 0"},
 		{"read_from_one_replica", randomSeeds, "client.go", "senders[key].Len() < proof.QuorumSize", "senders[key].Len() < 1"},
 		{"expiry_from_one_replica", randomSeeds, "../../clients/tracking/responses.go", "t.expired.Len() >= proof.QuorumSize", "t.expired.Len() >= 1"},
 		{"read_ignores_last_vote", "TestConsensusFaults/read_between", "../../replica/query/scheduler.go",
@@ -45,8 +45,8 @@ func TestPlantedBugs(t *testing.T) {
 		{"label_omits_source", randomSeeds, "../../../label/label.go", "func (l *Label) AddEdge(from, to LedgerID) {",
 			"func (l *Label) AddEdge(from, to LedgerID) { l.Entries = slices.DeleteFunc(l.Entries, " +
 				"func(e Entry) bool { return e.Ledger == from && len(l.Entries) > 1 }); from = to"},
-		{"label_omits_returning_ledger", randomSeeds, "../../replica/ledger/source.go", "input.label.AddEdge(returned.Author, l.id)",
-			"input.label = label.New(l.id); input.label.AddLedgers(input.state.Backing.Issuers())"},
+		{"label_omits_returning_ledger", randomSeeds, "../../replica/ledger/source/outcome.go", "input.Label.AddEdge(returned.Author, r.ID)",
+			"input.Label = label.New(r.ID); input.Label.AddLedgers(input.State.Backing.Issuers())"},
 	} {
 		bugs = append(bugs, planted.Bug{
 			Name: bug.name, File: bug.file, Old: bug.correct, New: bug.defective,

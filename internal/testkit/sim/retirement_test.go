@@ -28,7 +28,7 @@ func TestRetirementPlantedBugs(t *testing.T) {
 			TestArguments: arguments, ExpectedOutput: "still has an outbox",
 		},
 		{
-			Name: "issuer_reclaims_all_shares", File: "../../common/reclaim/preimage.go", Old: "GetShare(stranded, issuer)", New: "stranded.Backing.Total()",
+			Name: "issuer_reclaims_all_shares", File: "../../common/reclaim/replacement.go", Old: "GetShare(stranded, issuer)", New: "stranded.Backing.Total()",
 			TestArguments: arguments, ExpectedOutput: "soundness violation",
 		},
 		{
@@ -37,7 +37,7 @@ func TestRetirementPlantedBugs(t *testing.T) {
 		},
 		{
 			Name: "ledger_is_not_drained", File: "../../clients/retirement/drain.go", Old: "receivers.IsEmpty():", New: "true:",
-			TestArguments: []string{".", "-run", "^TestRetirementDrains"}, ExpectedOutput: "the holdings differ",
+			TestArguments: []string{".", "-run", "^TestRetirementDrains"}, ExpectedOutput: "is undone",
 		},
 		{
 			Name: "retirement_is_not_sent", File: "../../replica/detection/retirement.go", Old: "host{d}.sendFrame(receiver, componentRetirement, retirement)", New: "",

@@ -42,13 +42,12 @@ func drawPolicies(t *testing.T, options Options) Options {
 func TestPolicySeeds(t *testing.T) { testSeeds(t, RunPolicySeed, *policySeedCount) }
 
 func TestPolicySeedsCatchPlantedBugs(t *testing.T) {
-	const file = "../../replica/ledger/policy.go"
 	arguments := []string{".", "-run", "^TestPolicySeeds$"}
 	planted.Run(t, []planted.Bug{{
-		Name: "accepted_source_exempts_all", File: file, Old: "policy.RequiresConfirmation(source)", New: "policy.AcceptedSources.IsEmpty()",
+		Name: "accepted_source_exempts_all", File: "../../../message/policy.go", Old: "!p.AcceptedSources.Contains(source)", New: "p.AcceptedSources.IsEmpty()",
 		TestArguments: arguments, ExpectedOutput: "saved the unconfirmed input",
 	}, {
-		Name: "stale_policy_applies", File: file, Old: "policy.Version != l.announced[l.id].policy.Version+1", New: "false",
+		Name: "stale_policy_applies", File: "../../replica/ledger/policy.go", Old: "policy.Version != context.Policies[l.id].Version+1", New: "false",
 		TestArguments: arguments, ExpectedOutput: "changed policy version",
 	}})
 }

@@ -14,14 +14,13 @@ import (
 // Invariant names a property of the commit protocol, as experiments/commit-model does.
 type Invariant string
 
-// The invariants.
+// The invariants. The model's p3_label_bounded holds for every label that decodes.
 const (
 	AtSourceUntilPersisted  Invariant = "p1_at_source_until_persisted"
 	OneController           Invariant = "p1_one_controller"
 	SavedOnlyIfPersisted    Invariant = "p1_saved_only_if_persisted"
 	CleanLabelIsGenuine     Invariant = "p2_clean_label_is_genuine"
 	LabelListsControllers   Invariant = "p2_label_lists_controllers"
-	LabelBounded            Invariant = "p3_label_bounded"
 	CausalReads             Invariant = "p4_causal_reads"
 	IndependentReceiptsMove Invariant = "p5_independent_receipts_move"
 	NeverHalfApplied        Invariant = "p5_never_half_applied"
@@ -174,6 +173,8 @@ func (c *OrderChecker) ObserveEvent(ledger label.LedgerID, event *message.Event)
 		if event.Kind == message.EventRegistered {
 			return ConditionsEnforced.Errorf("ledger %d has registered the unknown order %v", ledger, event.ID)
 		}
+	case event.Kind == message.EventRefused, event.Kind == message.EventRejected && record.order.Sources() == label.NewSet(ledger):
+		record.refusedBy.Add(ledger) // A client can have this certificate, whatever the ledger commits later.
 	case event.Kind == message.EventRestored:
 		record.restoredBy.Add(ledger)
 	case event.Kind == message.EventSettled:

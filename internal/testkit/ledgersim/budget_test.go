@@ -1,0 +1,111 @@
+package ledgersim
+
+import (
+	"io"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/testkit/sim"
+	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// These schedules once failed, and are too rare for the default number of seeds.
+
+const (
+	firstHolder label.LedgerID = iota
+	issuer
+	secondHolder
+	thirdHolder
+	bystander
+)
+
+// runScript gives body two receipts at issuer, in a network with fast policies and the smallest budget. It ends with all checks.
+func runScript(t *testing.T, body func(w *world, issued []receipt.State)) {
+	var trace io.Writer
+	if *printsTrace {
+		trace = os.Stdout
+	}
+	_, err := runWorld(0, trace, func(w *world) {
+		w.issuerCount, w.ownerCount = int(issuer)+1, 1
+		w.createNodes(make([]proof.Policies, ledgerCount), 0, minWorkBytes)
+		w.issueReceipts()
+		body(w, []receipt.State{w.views[issuer][0].State, w.views[issuer][1].State})
+		w.stalled = [ledgerCount]label.Set{}
+		w.expireOrders(0, maxOrderLifetime, time.Hour, time.Minute, time.Minute)
+		w.checkConservation()
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (w *world) moveFast(state receipt.State, destination label.LedgerID) receipt.State {
+	return w.runProbe(buildOrder(state, destination, receipt.ModeFast, receipt.NewTransfer(&state, sim.Owner(0))), state)[0]
+}
+
+// deliverPastBudget applies the channel from sender in a block whose budget the replies to Probes have used up.
+func (w *world) deliverPastBudget(sender, receiver label.LedgerID) {
+	probe := message.Message{Kind: message.KindProbe, Height: 1}
+	batches := []ledger.PreparedBatch{{Sender: bystander, SendTime: startTime, Encoded: slices.Repeat([][]byte{probe.AppendTo(nil)}, minWorkBytes)}}
+	w.stalled[sender].Remove(receiver)
+	for w.canDeliver(sender, receiver) {
+		batches = append(batches, w.takeBatches(receiver, label.NewSet(sender))...)
+	}
+	w.runBlock(receiver, nil, batches)
+	if !w.nodes[receiver].isTimerDue() {
+		w.requireNoError(soundness.OrdersFinish.Errorf("ledger %d has deferred no work", receiver))
+	}
+}
+
+// parkChain moves state twice while the issuer lacks its first Export, and returns the second Export.
+func (w *world) parkChain(state receipt.State) sentStatement {
+	state = w.moveFast(state, firstHolder)
+	w.stalled[firstHolder].Add(issuer)
+	w.moveFast(w.moveFast(state, secondHolder), thirdHolder)
+	return w.statements[slices.IndexFunc(w.statements, func(sent sentStatement) bool {
+		return sent.author == secondHolder && message.Kind(sent.encoded[0]) == message.KindExport
+	})]
+}
+
+func TestDeferredReturnOfAnotherSourceHidesNoReturn(t *testing.T) {
+	runScript(t, func(w *world, issued []receipt.State) {
+		inputs := []receipt.State{w.moveFast(issued[0], firstHolder), issued[1]}
+		unsigned := receipt.Order{Header: receipt.OrderHeader{Destination: secondHolder}}
+		unsigned.Items = []receipt.Item{receipt.NewTransfer(&inputs[0], sim.Owner(1)), receipt.NewTransfer(&inputs[1], sim.Owner(1))}
+		unsigned.SetIssuers(inputs)
+		order := w.addOrder(unsigned, inputs, true)
+		w.stalled[firstHolder].Add(issuer)
+		w.stalled[secondHolder].Add(issuer)
+		w.submitOrder(firstHolder, order)
+		w.submitOrder(issuer, order)
+		w.expireOrders(0, 2*maxOrderLifetime)
+		w.deliverPastBudget(secondHolder, issuer)
+	})
+}
+
+func TestRelayOfADeferredExportLeavesNoRecord(t *testing.T) {
+	runScript(t, func(w *world, issued []receipt.State) {
+		export := w.parkChain(issued[0])
+		w.deliverPastBudget(firstHolder, issuer)
+		w.submitRelay(issuer, export)
+	})
+}
+
+func TestRetirementWaitsForDeferredExports(t *testing.T) {
+	runScript(t, func(w *world, issued []receipt.State) {
+		w.parkChain(issued[0])
+		w.expireOrders(slices.Repeat([]time.Duration{4 * time.Second}, 30)...) // The issuer disputes the chain.
+		w.crashed.Add(thirdHolder)
+		w.submitRequest(issuer, message.Request{Kind: message.RequestRetire, Payload: w.signRetirement(thirdHolder).AppendTo(nil)})
+		w.drainBlocks()
+		w.deliverPastBudget(firstHolder, issuer)
+		w.retireLedgers(w.retired)
+	})
+}

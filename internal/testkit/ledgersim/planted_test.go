@@ -1,0 +1,84 @@
+package ledgersim
+
+import (
+	"testing"
+
+	"github.com/tevora-clearing/tessera/internal/testkit/planted"
+	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
+)
+
+type plantedBug struct {
+	name                     string
+	violates                 soundness.Invariant
+	file, correct, defective string
+}
+
+const (
+	rulesDirectory = "../../replica/ledger/"
+	clientRules    = "../../clients/tracking/commit.go"
+)
+
+// modelBugs are the faults of experiments/commit-model, except the nine that concern only its -issuer-decides.
+var modelBugs = []plantedBug{
+	{"saved_on_reservations", soundness.SavedIsFinal, clientRules, "case missing.IsEmpty():", "case missing.IsEmpty() || progress.IsSettled:"},
+	{"saved_without_destination", soundness.SavedOnlyIfPersisted, clientRules, "&& !progress.IsSettled:", "&& !progress.IsSettled && progress.Registered.IsEmpty():"},
+	{"decider_waits_for_all_issuers", soundness.IndependentReceiptsMove, rulesDirectory + "destination/evaluation.go",
+		"case r.Block.Time > order.id.Deadline():", "case r.Block.Time > order.id.Deadline() && order.listMissingIssuers().IsEmpty():"},
+	{"issuer_retains_no_settlement", soundness.NeverHalfApplied, rulesDirectory + "issuer/registration.go", "r.settlements.Put(reserved.orderID[:], r.valueBuffer)", ""},
+	{"fast_sale_of_several_issuers", soundness.NeverHalfApplied, "../../../receipt/order.go", "o.Header.Issuers.Len() == 1 && ", ""},
+	{"endorsement_needs_no_confirmation", soundness.OneController, rulesDirectory + "block/events.go", " || !holder.IsConfirmed() ||", " ||"},
+	{"label_omits_source", soundness.LabelListsControllers, rulesDirectory + "destination/settlement.go",
+		"joined.AddEdge(input.Controller, order.Header.Destination)", "joined.AddLedger(order.Header.Destination)"},
+	{"restored_label_omits_decider", soundness.OneController, rulesDirectory + "source/outcome.go", "input.Label.AddEdge(returned.Author, r.ID)",
+		"input.Label.Endorse(input.State.Backing.Issuers().Union(label.NewSet(r.ID)), r.ID)"},
+	{"return_replaces_later_arrival", soundness.CausalReads + "|" + soundness.ControllerIsFinal, rulesDirectory + "source/outcome.go", "&returned.OrderID, input) {",
+		"&returned.OrderID, input) && !func() bool { defer input.SetState(&returned.States[index]); return r.LoadRecord(returned.States[index].ID, input) }() {"},
+	{"issuer_returns_at_seal", soundness.NeverHalfApplied, rulesDirectory + "issuer/retirement.go", "if !remaining.IsSubsetOf(", "if false && !remaining.IsSubsetOf("},
+	{"recovery_is_not_forwarded", soundness.NeverHalfApplied, rulesDirectory + "issuer/retirement.go", "r.forwardSettlement(&orderID)", "r.settlements.Delete(orderID[:])"},
+	{"recovery_needs_no_retirement", soundness.RefusedIsFinal, rulesDirectory + "issuer/retirement.go", " && r.Retired.Contains(reserved.destination)", ""},
+	{"cancel_after_deadline", soundness.RefusedIsFinal, rulesDirectory + "destination/messages.go", "r.Block.Time <= orderID.Deadline() && ", ""},
+	{"decision_ignores_channel_clock", soundness.NoFalseEvidence, rulesDirectory + "destination/pruning.go", "return r.Channels[source].Clock <= deadline &&", "return false &&"},
+	{"source_exports_unconfirmed", soundness.NoMetalLost + "|" + soundness.CleanLabelIsGenuine, rulesDirectory + "source/export.go", "!cause.IsSet() && !confirmingIssuers.IsEmpty()", "false"},
+	{"slot_ignores_issuers", soundness.IndependentReceiptsMove, rulesDirectory + "destination/slots.go", "return primary.variant != variant", "return false"},
+	{"issuer_ignores_signature", soundness.ConditionsEnforced, rulesDirectory + "prepare_batch.go", "if step.Err != nil || !step.States[0].Backing.Contains(p.id) {", "if step != nil {"},
+	{"settle_overrides_veto", soundness.ConditionsEnforced, rulesDirectory + "issuer/reservation.go", "input.phase != inputReserved", "input.phase == inputReturning"},
+	{"arrival_replaces_confirmed_record", soundness.ControllerIsFinal, rulesDirectory + "destination/slots.go", "contents.status == message.StatusActive || ", ""},
+	{"label_keeps_duplicates", "label entry .* is out of order", "../../../label/label.go", "index == len(l.Entries) || l.Entries[index].Ledger != ledger {\n\t\tl.Entries = append", "true {\n\t\tl.Entries = append"},
+	{"decider_sends_no_forget", soundness.RecordsReleased, rulesDirectory + "destination/pruning.go", "r.forgotten.AddOrder(r.Context, issuers, orderID)", ""},
+}
+
+// ruleBugs concern what the model omits.
+var ruleBugs = []plantedBug{
+	{"sealed_overtakes_recovered", soundness.NeverHalfApplied, rulesDirectory + "seal.go", "if !l.issuer.NeedsResolution() {", "if true {"},
+	{"forget_precedes_acknowledgement", soundness.NeverHalfApplied, rulesDirectory + "destination/pruning.go", "isAcknowledged = false", ""},
+	{"incomplete_reservation_is_confirmed", soundness.NeverHalfApplied + "|" + soundness.SavedIsFinal + "|" + soundness.ConditionsEnforced, rulesDirectory + "issuer/reservation.go", " && len(v.inputs) == v.inputCount", ""},
+	{"registry_reserves_twice", soundness.OneController, rulesDirectory + "issuer/statements.go", "r.entry.phase != entryResting || ", ""},
+	{"anyone_cancels", soundness.ConditionsEnforced, rulesDirectory + "key_change.go", "body.Kind == message.RequestCancel && ", "false && "},
+	{"anything_is_reclaimed", soundness.OneController, rulesDirectory + "issuer/retirement.go", " || !r.entry.isStranded(r.Retired) {", " {"},
+}
+
+// scriptedBugs need the schedules of budget_test.go.
+var scriptedBugs = []plantedBug{
+	{"any_return_is_deferred", soundness.NoMetalLost, rulesDirectory + "source/outcome.go",
+		"case r.findReturnedExport(returned) == nil:", "case r.findOpenExport(&returned.OrderID, returned.Author) == nil:"},
+	{"relay_applies_parked_step", soundness.RecordsReleased, rulesDirectory + "issuer/statements.go", " && !state.HasKey(r.parkedSteps, new(r.step.makeKey())[:])", ""},
+	{"retirement_ignores_deferred_steps", soundness.NoMetalLost, rulesDirectory + "issuer/read.go", "return hasDeferredSteps ||", "return hasDeferredSteps && false ||"},
+}
+
+func (b plantedBug) convert(arguments ...string) planted.Bug {
+	return planted.Bug{
+		Name: b.name, File: b.file, Old: b.correct, New: b.defective,
+		TestArguments: append([]string{"."}, arguments...), ExpectedOutput: "soundness violation.*(" + string(b.violates) + ")",
+	}
+}
+
+func TestPlantedBugs(t *testing.T) {
+	var bugs []planted.Bug
+	for _, bug := range append(modelBugs, ruleBugs...) {
+		bugs = append(bugs, bug.convert("-run", "^TestSeeds$", "-seeds", "30000", "-expected-failure", string(bug.violates)))
+	}
+	for _, bug := range scriptedBugs {
+		bugs = append(bugs, bug.convert("-skip", "Seed|Planted"))
+	}
+	planted.Run(t, bugs)
+}
