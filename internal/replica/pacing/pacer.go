@@ -3,6 +3,7 @@
 package pacing
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -14,6 +15,7 @@ const (
 	burstBlocks = 8
 	// A block below tokenPayloadBytes takes only its fraction of a token, because waiting does not fill the
 	// blocks of orders that depend on each other. Independent load soon exceeds that size (journal/pushed-outcomes.md).
+	// Many quiet ledgers could fill a shared machine with such blocks, so the discount ends at skewedIdleRatio.
 	tokenPayloadBytes = 8 << 10
 	minTokenDivisor   = 8
 	// intervalPerOverhead stretches the block interval when commits are slow,
@@ -68,11 +70,15 @@ func NewPacer(config Config) *Pacer { return &Pacer{config: config} }
 // NextProposalTime returns when the bucket next has a token.
 func (p *Pacer) NextProposalTime() clock.Instant { return p.nextProposalAt }
 
-func (p *Pacer) computeInterval() time.Duration {
-	idleRatio := 0.0
-	if p.config.GetIdleCPURatio != nil {
-		idleRatio = p.config.GetIdleCPURatio()
+func (p *Pacer) getIdleRatio() float64 {
+	if p.config.GetIdleCPURatio == nil {
+		return 0
 	}
+	return p.config.GetIdleCPURatio()
+}
+
+func (p *Pacer) computeInterval() time.Duration {
+	idleRatio := p.getIdleRatio()
 	interval := min(max(p.config.BlockInterval, intervalPerOverhead*p.overhead), p.config.MaxBlockInterval)
 	if idleRatio == 0 {
 		return interval
@@ -98,7 +104,8 @@ func (p *Pacer) RecordProposal(now clock.Instant, payloadBytes int, isFull bool)
 		return
 	}
 	chargedBytes := min(max(payloadBytes, tokenPayloadBytes/minTokenDivisor), tokenPayloadBytes)
-	cost := p.computeInterval() * time.Duration(chargedBytes) / tokenPayloadBytes
+	interval := p.computeInterval()
+	cost := interpolateInterval(interval*time.Duration(chargedBytes)/tokenPayloadBytes, interval, cmp.Or(p.getIdleRatio(), 1), unskewedIdleRatio, skewedIdleRatio)
 	p.nextProposalAt = min(max(p.nextProposalAt, now.Add(-burstBlocks*p.config.BlockInterval)), now).Add(cost)
 }
 
