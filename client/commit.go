@@ -114,6 +114,9 @@ func (c *Client) completeOperation(op *operation) {
 	}
 	if next := op.buildSuccessor(c); next != nil {
 		c.inFlight.Add(1)
+		if next.SettledHeight == 0 { // Until it is settled, an operation needs a tracker at its destination.
+			c.getSession(next.Destination).trackOperation(next, label.Set{})
+		}
 		c.addRegistrations(next)
 		return
 	}

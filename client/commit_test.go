@@ -222,6 +222,10 @@ func TestIssuerDecidesAfterTheRetirementOfTheDestination(t *testing.T) {
 		t.Run(name+"/registered", func(t *testing.T) {
 			f := newSaleFixture(t, options)
 			f.answerIssuer = f.certifyRegistration
+			issuer := f.client.getSession(sourceLedger)
+			issuer.lock()
+			issuer.tickScheduled = true // The issuer's answer must not need the tick that reports the retirement to its session.
+			issuer.unlock()
 			f.retireDestination()
 			outcome := f.requireSubmission(t, Saved, nil)
 			stored, err := f.client.ParseTrustedOutcome(f.request, f.client.EncodeOutcome(&outcome))
