@@ -71,7 +71,7 @@ func TestStepsCatchPlantedBugs(t *testing.T) {
 		Name: "source_restores_after_deadline", File: "../../replica/ledger/source/outcome.go",
 		Old: "export := r.findOpenExport(orderID, destination)",
 		New: "export := r.findOpenExport(orderID, destination)\n" +
-			"if export != nil && r.Block.Time > orderID.Deadline() && r.IsOutgoingUnder(receipt.ID(export.getInputs()), orderID, &r.record) {\n" +
+			"if export != nil && r.Block.Time > orderID.Deadline() && r.FindOutgoingRecord(receipt.ID(export.getInputs()), orderID, &r.record) {\n" +
 			"r.record.IsOutgoing = false; r.StoreRecord(&r.record); r.closeExport(orderID, export); return }",
 		TestArguments: selectGroup("source"), ExpectedOutput: "the history has .*(is ACTIVE|not linearizable)",
 	}, {
