@@ -61,6 +61,7 @@ func (i interval) listCells() []timelineCell {
 		{"flush_ms", computeRatio(machine("flush_ms"), machine("flushes"))},
 		{"blocks", ledger("blocks_committed")},
 		{"loop_percent", 100 * ledger("tessera_loop_busy_seconds_total")},
+		{"execute_percent", 100 * ledger("execute")},
 		{"sync_percent", 100 * ledger("tessera_disk_sync_seconds_total")},
 		{"cpu_percent", 100 * ledger("process_cpu_seconds_total")},
 		{"view_changes", i.getSeconds() * ledger("views_entered_by_timeouts")},

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/tracing"
 )
 
@@ -20,8 +21,10 @@ func (s *server) servePhases(response http.ResponseWriter, request *http.Request
 	}
 	traffic := &s.transport.Counters
 	page := tracing.Page{
-		FastestSync: s.disk.getBaseline(), LoopTime: s.loop.getStatistics().busyTime,
-		SendTime: time.Duration(traffic.WriteNanoseconds.Load()), SentBytes: traffic.SentBytes.Load(),
+		// The loop defers most events during an execution, so that is not idle time.
+		LoopTime:    s.loop.getStatistics().busyTime + time.Duration(s.stageNanoseconds[eventloop.ExecuteStage].Load()),
+		FastestSync: s.disk.getBaseline(),
+		SendTime:    time.Duration(traffic.WriteNanoseconds.Load()), SentBytes: traffic.SentBytes.Load(),
 	}
 	page.SyncCount, page.SyncTime = s.disk.getTotals()
 	page.Records, page.NextCursor = s.trace.ListRecords(cursor)
