@@ -49,7 +49,8 @@ func (op *operation) setResult(s *session, result tracking.Result, cause error) 
 		op.cause = s.client.checkNotRetired(label.NewSet(op.Destination))
 	case tracking.HalfApplied:
 		progress := op.GetProgress()
-		op.cause = fmt.Errorf("%w: the issuers %v have registered order %v, and the issuers %v never will", ErrDishonestLedger, progress.Registered, op.ID, progress.Missing)
+		op.cause = fmt.Errorf("%w: the issuers %v have registered order %v, and the issuers %v never will; if the former have just been retired, ask again",
+			ErrDishonestLedger, progress.Registered, op.ID, progress.Missing)
 	}
 }
 

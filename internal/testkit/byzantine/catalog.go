@@ -166,9 +166,6 @@ func (c *LieContext) forgeExport(destination label.LedgerID, state receipt.State
 
 func (c *LieContext) forgeExportOf(forged Order) Lie {
 	receivers := c.chooseReceivers(forged.Request.Order.Header.Destination)
-	if forged.Request.Order.Header.Destination == c.Liar {
-		return Lie{Messages: []Forgery{ForgeLocalExport(forged.Request, forged.Inputs, receivers)}}
-	}
 	return Lie{Messages: []Forgery{ForgeStatement(message.KindExport, forged.Request, forged.Inputs, receivers)}}
 }
 

@@ -43,7 +43,7 @@ func (c *LieContext) forgePartialExports() Lie {
 		next = &Lie{Messages: []Forgery{{To: receivers, Encoded: export.AppendTo(nil)}}, Next: next}
 	}
 	return Lie{Next: next, Messages: []Forgery{
-		ForgeLocalExport(split.Request, split.Inputs, receivers), ForgeStatement(message.KindSettle, split.Request, split.Inputs, receivers),
+		ForgeStatement(message.KindExport, split.Request, split.Inputs, receivers), ForgeStatement(message.KindSettle, split.Request, split.Inputs, receivers),
 	}}
 }
 

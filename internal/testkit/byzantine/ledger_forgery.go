@@ -14,16 +14,10 @@ import (
 // the request's signatures. It is a double spend if the author has already
 // exported the states, and a theft if their owner has not signed.
 func ForgeStatement(kind message.Kind, request *message.Request, states []receipt.State, to label.Set) Forgery {
-	return forgeLabeledStatement(kind, request, states, make([]label.Label, len(states)), to)
-}
-
-// ForgeLocalExport is ForgeStatement for the Export of an order whose destination is its author. It has
-// no labels, because from rules version 3 on they mark a copy that issuers do not apply.
-func ForgeLocalExport(request *message.Request, states []receipt.State, to label.Set) Forgery {
-	return forgeLabeledStatement(message.KindExport, request, states, nil, to)
-}
-
-func forgeLabeledStatement(kind message.Kind, request *message.Request, states []receipt.State, labels []label.Label, to label.Set) Forgery {
+	labels := make([]label.Label, len(states))
+	if len(states) > 0 && states[0].Controller == request.Order.Header.Destination {
+		labels = nil // Under an earlier release's header, they would mark a copy that issuers ignore.
+	}
 	forged := message.Message{
 		Kind: kind, Order: receipt.PartialOrder{Order: request.Order}, States: states,
 		Labels: labels, Signatures: request.Signatures, Reason: message.ReasonUntrusted,

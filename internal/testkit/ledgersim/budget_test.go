@@ -1,6 +1,7 @@
 package ledgersim
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -9,14 +10,13 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim"
-	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// These schedules once failed, and are too rare for the default number of seeds.
+// These schedules are too rare for the default number of seeds.
 
 const (
 	firstHolder label.LedgerID = iota
@@ -59,8 +59,24 @@ func (w *world) deliverPastBudget(sender, receiver label.LedgerID) {
 		batches = append(batches, w.takeBatches(receiver, label.NewSet(sender))...)
 	}
 	w.runBlock(receiver, nil, batches)
-	if !w.nodes[receiver].isTimerDue() {
-		w.requireNoError(soundness.OrdersFinish.Errorf("ledger %d has deferred no work", receiver))
+	w.requireDeferredWork(receiver)
+}
+
+func (w *world) requireDeferredWork(id label.LedgerID) {
+	if !w.nodes[id].isTimerDue() {
+		w.requireNoError(fmt.Errorf("ledger %d has deferred no work", id))
+	}
+}
+
+func (w *world) submitSwap(destination label.LedgerID, inputs ...receipt.State) {
+	unsigned := receipt.Order{Header: receipt.OrderHeader{Destination: destination}}
+	for index := range inputs {
+		unsigned.Items = append(unsigned.Items, receipt.NewTransfer(&inputs[index], sim.Owner(1)))
+	}
+	unsigned.SetIssuers(inputs)
+	order := w.addOrder(unsigned, inputs, true)
+	for _, input := range inputs {
+		w.submitOrder(input.Controller, order)
 	}
 }
 
@@ -76,15 +92,10 @@ func (w *world) parkChain(state receipt.State) sentStatement {
 
 func TestDeferredReturnOfAnotherSourceHidesNoReturn(t *testing.T) {
 	runScript(t, func(w *world, issued []receipt.State) {
-		inputs := []receipt.State{w.moveFast(issued[0], firstHolder), issued[1]}
-		unsigned := receipt.Order{Header: receipt.OrderHeader{Destination: secondHolder}}
-		unsigned.Items = []receipt.Item{receipt.NewTransfer(&inputs[0], sim.Owner(1)), receipt.NewTransfer(&inputs[1], sim.Owner(1))}
-		unsigned.SetIssuers(inputs)
-		order := w.addOrder(unsigned, inputs, true)
+		moved := w.moveFast(issued[0], firstHolder)
 		w.stalled[firstHolder].Add(issuer)
 		w.stalled[secondHolder].Add(issuer)
-		w.submitOrder(firstHolder, order)
-		w.submitOrder(issuer, order)
+		w.submitSwap(secondHolder, moved, issued[1])
 		w.expireOrders(0, 2*maxOrderLifetime)
 		w.deliverPastBudget(secondHolder, issuer)
 	})
@@ -107,5 +118,33 @@ func TestRetirementWaitsForDeferredExports(t *testing.T) {
 		w.drainBlocks()
 		w.deliverPastBudget(firstHolder, issuer)
 		w.retireLedgers(w.retired)
+	})
+}
+
+func TestSealedFollowsDeferredRecoveries(t *testing.T) {
+	runScript(t, func(w *world, _ []receipt.State) {
+		const otherIssuer = firstHolder
+		var units [2][]receipt.State
+		for id := range label.LedgerID(len(units)) {
+			for _, view := range slices.Clone(w.views[id]) {
+				parts, err := view.State.Backing.Divide([]uint64{view.State.Backing.Total() / 3})
+				w.requireNoError(err)
+				split := receipt.NewSplit(&view.State, []receipt.Output{{Owner: sim.Owner(0), Backing: parts[0]}, {Owner: sim.Owner(0), Backing: parts[1]}})
+				units[id] = append(units[id], w.runProbe(buildOrder(view.State, id, receipt.ModeConfirmed, split), view.State)...)
+			}
+		}
+		w.stalled[secondHolder].Add(otherIssuer)
+		for index := range units[0] {
+			w.submitSwap(secondHolder, units[0][index], units[1][index])
+			w.drainBlocks()
+		}
+		w.crashed.Add(secondHolder)
+		w.submitRequest(issuer, message.Request{Kind: message.RequestRetire, Payload: w.signRetirement(secondHolder).AppendTo(nil)})
+		w.requireDeferredWork(issuer)
+		for w.canDeliver(issuer, otherIssuer) {
+			w.runBlock(otherIssuer, nil, w.takeBatches(otherIssuer, label.NewSet(issuer)))
+		}
+		w.retireLedgers(w.retired)
+		w.requireNoError(w.outcomes.CheckSettlementsAreRegistered(w.retired))
 	})
 }

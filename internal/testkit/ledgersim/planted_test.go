@@ -49,16 +49,17 @@ var modelBugs = []plantedBug{
 
 // ruleBugs concern what the model omits.
 var ruleBugs = []plantedBug{
-	{"sealed_overtakes_recovered", soundness.NeverHalfApplied, rulesDirectory + "seal.go", "if !l.issuer.NeedsResolution() {", "if true {"},
 	{"forget_precedes_acknowledgement", soundness.NeverHalfApplied, rulesDirectory + "destination/pruning.go", "isAcknowledged = false", ""},
-	{"incomplete_reservation_is_confirmed", soundness.NeverHalfApplied + "|" + soundness.SavedIsFinal + "|" + soundness.ConditionsEnforced, rulesDirectory + "issuer/reservation.go", " && len(v.inputs) == v.inputCount", ""},
+	{"incomplete_reservation_is_confirmed", soundness.NeverHalfApplied + "|" + soundness.SavedIsFinal + "|" + soundness.ConditionsEnforced, rulesDirectory + "issuer/reservation.go", "return len(v.inputs) == v.inputCount && ", "return "},
 	{"registry_reserves_twice", soundness.OneController, rulesDirectory + "issuer/statements.go", "r.entry.phase != entryResting || ", ""},
+	{"destination_ignores_issuer_list", soundness.ConditionsEnforced, rulesDirectory + "destination/settlement.go", "return order.Header.HasIssuersOf(s.states)", "return true"},
 	{"anyone_cancels", soundness.ConditionsEnforced, rulesDirectory + "key_change.go", "body.Kind == message.RequestCancel && ", "false && "},
 	{"anything_is_reclaimed", soundness.OneController, rulesDirectory + "issuer/retirement.go", " || !r.entry.isStranded(r.Retired) {", " {"},
 }
 
 // scriptedBugs need the schedules of budget_test.go.
 var scriptedBugs = []plantedBug{
+	{"sealed_overtakes_recovered", soundness.SavedIsFinal, rulesDirectory + "seal.go", "if !l.issuer.NeedsResolution() {", "if true {"},
 	{"any_return_is_deferred", soundness.NoMetalLost, rulesDirectory + "source/outcome.go",
 		"case r.findReturnedExport(returned) == nil:", "case r.findOpenExport(&returned.OrderID, returned.Author) == nil:"},
 	{"relay_applies_parked_step", soundness.RecordsReleased, rulesDirectory + "issuer/statements.go", " && !state.HasKey(r.parkedSteps, new(r.step.makeKey())[:])", ""},

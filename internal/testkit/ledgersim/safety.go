@@ -24,6 +24,7 @@ type observations struct {
 	confirmedVersions map[receiptSlot]uint64
 	// unconfirmedCopies has the label's ledgers for each slot whose last state has arrived unconfirmed.
 	unconfirmedCopies map[receiptSlot]label.Set
+	redeemedUnits     [ledgerCount]uint64
 	declaredFaulty    label.Set
 }
 
@@ -65,6 +66,8 @@ func (w *world) observeBlock(id label.LedgerID, events []message.Event, output *
 			for index, input := range event.Inputs {
 				w.observeCopy(id, &order.Inputs[index], &event.Receipts[input.FirstOutput])
 			}
+		case message.EventRedeemed:
+			w.redeemedUnits[id] |= event.Receipts[0].State.Backing.Total()
 		case message.EventRestored:
 			for index := range event.Receipts {
 				w.observeCopy(id, &event.Receipts[index].State, &event.Receipts[index])
@@ -173,19 +176,23 @@ func (w *world) checkRemovals(id label.LedgerID, previous []liveReceipt, events 
 		if slices.ContainsFunc(w.views[id], func(other liveReceipt) bool { return other.digest == view.digest }) {
 			continue
 		}
-		hasEvent := func(kind message.EventKind, orderID receipt.OrderID) bool {
-			return slices.ContainsFunc(events, func(event message.Event) bool {
-				return event.Kind == kind && (event.ID == orderID || slices.Contains(event.Versions, message.ReceiptVersion{ID: view.State.ID, Version: view.State.Version}))
-			})
-		}
+		isRestored := slices.ContainsFunc(events, func(event message.Event) bool { return event.Kind == message.EventRestored && event.ID == view.OrderID })
 		isReleased := w.dishonest.Union(w.retired).Contains(view.MovedTo) || w.retired.Contains(id) || w.outcomes.IsPersisted(view.OrderID)
 		switch {
-		case view.Status == message.StatusActive && view.Confirmed && !hasEvent(message.EventExported, receipt.OrderID{1}):
+		case view.Status == message.StatusActive && view.Confirmed && !isSpent(events, &view.State):
 			w.requireNoError(soundness.ControllerIsFinal.Errorf("ledger %d has dropped the confirmed receipt %v", id, view.State.ID))
-		case view.Status == message.StatusOutgoing && !isReleased && !hasEvent(message.EventRestored, view.OrderID) && !hasSuccessor(events, &view.State):
+		case view.Status == message.StatusOutgoing && !isReleased && !isRestored && !hasSuccessor(events, &view.State):
 			w.requireNoError(soundness.AtSourceUntilPersisted.Errorf("ledger %d has dropped receipt %v of order %x", id, view.State.ID, view.OrderID[8:12]))
 		}
 	}
+}
+
+// isSpent reports whether events export or redeem state.
+func isSpent(events []message.Event, state *receipt.State) bool {
+	return slices.ContainsFunc(events, func(event message.Event) bool {
+		return event.Kind == message.EventExported && slices.Contains(event.Versions, message.ReceiptVersion{ID: state.ID, Version: state.Version}) ||
+			event.Kind == message.EventRedeemed && event.Receipts[0].State.Equal(state)
+	})
 }
 
 // hasSuccessor reports whether events settle a higher version of outgoing, which replaces it once its issuers have confirmed that.
@@ -215,7 +222,7 @@ func (w *world) checkAccusations(id label.LedgerID) {
 // checkOneController lets an ACTIVE receipt claim its metal if it is confirmed or its label is clean.
 func (w *world) checkOneController() {
 	trusted := allLedgers.Subtract(w.dishonest).Subtract(w.retired)
-	var claimedUnits [ledgerCount]uint64
+	claimedUnits := w.redeemedUnits
 	for id := range trusted.All() {
 		for index := range w.views[id] {
 			view := &w.views[id][index]

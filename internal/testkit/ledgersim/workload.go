@@ -154,12 +154,39 @@ func (w *world) submitRandomOrder() {
 		return
 	}
 	unsigned, inputs := w.buildRandomOrder(first)
+	if !w.drawPercent(95) {
+		w.submitInvalidOrder(unsigned, inputs)
+		return
+	}
 	order := w.addOrder(unsigned, inputs, true)
 	w.watchOrder(order, w.drawPercent(80))
 	for source := range unsigned.Sources().All() {
 		if w.drawPercent(93) {
 			w.submitOrder(source, order)
 		}
+	}
+}
+
+// submitInvalidOrder gives a signed order terms, or a header with wrong issuers, wrong counts or none. A dishonest
+// destination can apply some of the latter in part, so every output goes to the owner of its input.
+func (w *world) submitInvalidOrder(unsigned receipt.Order, inputs []receipt.State) {
+	unsigned.Header.Mode, unsigned.Items = receipt.ModeConfirmed, nil
+	if len(inputs) > 1 && w.ownerCount == 1 && w.drawPercent(50) {
+		unsigned.Items = append(unsigned.Items, receipt.NewMerge(inputs, inputs[0].Owner))
+	}
+	for index := unsigned.InputCount(); index < len(inputs); index++ {
+		unsigned.Items = append(unsigned.Items, receipt.NewTransfer(&inputs[index], inputs[index].Owner))
+	}
+	other := byzantine.InventState(0, w.drawMember(allLedgers), sim.Owner(0), 0)
+	headerStates := drawElement(w, inputs[1:], inputs[:len(inputs)-1], append(slices.Clone(inputs), other), append(slices.Clone(inputs[1:]), other))
+	if unsigned.Items[0].Type == receipt.Transfer && w.drawPercent(20) {
+		unsigned.Items[0].Terms, headerStates = &receipt.Terms{Lock: receipt.Lock{Holder: sim.Owner(1), Purpose: receipt.PurposePledge}}, inputs
+	}
+	unsigned.SetIssuers(headerStates)
+	w.coverage["order.invalid"]++
+	order := w.addForgedOrder(unsigned, inputs, true)
+	for source := range unsigned.Sources().All() {
+		w.submitOrder(source, order)
 	}
 }
 
@@ -189,6 +216,11 @@ func (w *world) runOperatorStep(id label.LedgerID) {
 		w.submitRequest(id, message.Request{Kind: message.RequestSetPolicy, Policy: message.Policy{
 			Version: w.nodes[id].Policy().Version + 1, RequireConfirmed: w.drawPercent(40), ManualEndorsement: w.drawPercent(30),
 		}})
+	case draw < 7 && len(w.views[id]) > 0:
+		state := drawElement(w, w.views[id]...).State
+		request := message.Request{Kind: message.RequestRedeem, Input: state.AsInput()}
+		request.OwnerSignature = symbolic.Signer(state.Owner).Sign(w.completeRequest(id, &request))
+		w.runRequestBlock(id, &request)
 	case len(w.views[id]) > 0:
 		request := message.Request{Kind: message.RequestEndorse}
 		for _, view := range w.views[id] {

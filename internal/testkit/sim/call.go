@@ -160,7 +160,9 @@ func (c *Call) recordResult(ledger label.LedgerID) {
 		s.Coverage["client.Abandoned"]++
 		s.outcomes.RecordRefused(c.ID, label.NewSet(c.decider))
 	case tracking.HalfApplied:
-		if order := &c.Request.Order; !s.Dishonest.Contains(c.decider) && !order.Header.Issuers.Intersects(s.Dishonest) && !order.IsLocalSplit() {
+		// The client may not know yet that an issuer which has registered the order is retired.
+		excused := s.Dishonest.Union(s.retired.Subtract(label.NewSet(c.decider)))
+		if order := &c.Request.Order; !s.Dishonest.Contains(c.decider) && !order.Header.Issuers.Intersects(excused) && !order.IsLocalSplit() {
 			s.requireNoError(soundness.NeverHalfApplied.Errorf("only some issuers have registered order %x", c.ID[8:12]))
 		}
 	default:

@@ -152,8 +152,17 @@ func (a *authorityNetwork) QueryReplicas(_ context.Context, ledger label.LedgerI
 	return slices.Clone(answers)
 }
 
+// NotifyRetiredLedger bypasses the client's Machine, which sends nothing to a ledger that it knows to be retired.
 func (a *authorityNetwork) NotifyRetiredLedger(_ context.Context, ledger label.LedgerID, encoded []byte) bool {
-	return a.RunUntil(optionalCallTimeout, a.Client.Submit(message.Request{Kind: message.RequestRetire, Ledger: ledger, Payload: encoded}, nil).IsSaved)
+	isCommitted := false
+	request := message.Request{Kind: message.RequestRetire, Ledger: ledger, Deadline: a.Now().Add(requestLifetime), Payload: encoded}
+	for _, node := range a.Replicas(ledger) {
+		batch, tag := a.Client.addEntry(node, func(answer response) {
+			isCommitted = isCommitted || answer.event != nil && answer.event.Kind == message.EventRelayed
+		})
+		batch.Submits = append(batch.Submits, &api.Submit{Tag: tag, Request: request.AppendTo(nil)})
+	}
+	return a.RunUntil(optionalCallTimeout, func() bool { return isCommitted })
 }
 
 func (*authorityNetwork) IsProvenDishonest(_ context.Context, _, _ label.LedgerID) bool { return false }

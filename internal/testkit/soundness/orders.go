@@ -77,6 +77,8 @@ type orderRecord struct {
 
 func (r *orderRecord) getDestination() label.LedgerID { return r.order.Header.Destination }
 
+func (r *orderRecord) hasValidHeader() bool { return r.order.Header.HasIssuersOf(r.inputs) }
+
 func (r *orderRecord) String() string {
 	return fmt.Sprintf("%v order %x from %v to %d with issuers %v (persisted=%t, registered by %v, restored by %v)",
 		r.order.Header.Mode, r.id[8:12], r.order.Sources(), r.getDestination(), r.issuers, r.isPersisted, r.registeredBy, r.restoredBy)
@@ -169,6 +171,8 @@ func (c *OrderChecker) ObserveEvent(ledger label.LedgerID, event *message.Event)
 		for index := range event.Receipts {
 			c.addHolding(ledger, &event.Receipts[index].State, 1)
 		}
+	case event.Kind == message.EventRedeemed:
+		c.addHolding(ledger, &event.Receipts[0].State, -1)
 	case record == nil:
 		if event.Kind == message.EventRegistered {
 			return ConditionsEnforced.Errorf("ledger %d has registered the unknown order %v", ledger, event.ID)
@@ -181,6 +185,9 @@ func (c *OrderChecker) ObserveEvent(ledger label.LedgerID, event *message.Event)
 		if record.isPersisted {
 			return OneController.Errorf("%v is settled again", record)
 		}
+		if !record.hasValidHeader() {
+			return ConditionsEnforced.Errorf("%v is settled, but its header names the issuers %v or wrong counts", record, record.order.Header.Issuers)
+		}
 		record.isPersisted = true
 		if record.issuers.Contains(ledger) {
 			return c.recordRegistration(ledger, record)
@@ -188,17 +195,14 @@ func (c *OrderChecker) ObserveEvent(ledger label.LedgerID, event *message.Event)
 		return record.checkDecision()
 	case event.Kind == message.EventRegistered:
 		header := &record.order.Header
-		if event.Ledger != header.Destination || event.Ledgers != header.Issuers || event.OutputsHash != receipt.HashRegisteredOutputs(record.outputs, ledger) {
+		// An issuer cannot see that a header counts too few of its inputs. No client accepts the hash of the others.
+		hasOutputs := event.OutputsHash == receipt.HashRegisteredOutputs(record.outputs, ledger) || !record.hasValidHeader()
+		if event.Ledger != header.Destination || event.Ledgers != header.Issuers || !hasOutputs {
 			return ConditionsEnforced.Errorf("ledger %d certifies %+v, which does not match %v", ledger, event, record)
 		}
 		return c.recordRegistration(ledger, record)
 	}
 	return nil
-}
-
-// RecordRedemption records that the only issuer of state has redeemed it.
-func (c *OrderChecker) RecordRedemption(state *receipt.State) {
-	c.addHolding(state.Controller, state, -1)
 }
 
 func (c *OrderChecker) recordRegistration(issuer label.LedgerID, record *orderRecord) error {
@@ -207,7 +211,9 @@ func (c *OrderChecker) recordRegistration(issuer label.LedgerID, record *orderRe
 		return OneController.Errorf("ledger %d has registered %v again", issuer, record)
 	case !record.isSigned:
 		return ConditionsEnforced.Errorf("ledger %d has registered %v, which its owners have not signed", issuer, record)
-	case record.declinedBy.Subtract(record.repeatedTo).Contains(issuer):
+	case slices.ContainsFunc(record.outputs, func(output receipt.State) bool { return output.Terms != nil && output.Backing.Contains(issuer) }):
+		return ConditionsEnforced.Errorf("ledger %d has registered %v, whose terms no rule enforces", issuer, record)
+	case record.declinedBy.Subtract(record.repeatedTo).Contains(issuer) && record.hasValidHeader():
 		return ConditionsEnforced.Errorf("ledger %d has declined and registered %v", issuer, record)
 	}
 	record.registeredBy.Add(issuer)
@@ -256,7 +262,7 @@ func (c *OrderChecker) CheckOutcomes(dishonest, retired label.Set) error {
 
 // checkOutcome exempts only the limits that docs/trust-model.md states.
 func (r *orderRecord) checkOutcome(dishonest, retired label.Set) error {
-	if !r.order.Header.HasIssuersOf(r.inputs) {
+	if !r.hasValidHeader() {
 		return nil // No client signs such an order.
 	}
 	untrusted, destination := dishonest.Union(retired), r.getDestination()
