@@ -107,11 +107,15 @@ func (d *drain) listUnsealed(retired label.LedgerID) (unsealed label.Set) {
 
 // checkEntriesAreLocated fails while issuer awaits reports of old states, because a seal ends those of the retired ledger.
 func (d *drain) checkEntriesAreLocated(ctx context.Context, issuer label.LedgerID) error {
-	answers := queryReplicas[reclaim.UnlocatedPage](ctx, d.network, issuer, reclaim.QueryUnlocated, []byte("0"))
-	if countMatches(answers, func(answer reclaim.UnlocatedPage) bool { return answer.Count > 0 }) > proof.MaxFaultyReplicas {
-		return fmt.Errorf("%w: it has receipts from before rules version 3 that no ledger has reported to it yet; repeat the command once all ledgers have upgraded", ErrUnsafeSeal)
+	if len(d.answers[issuer]) < proof.QuorumSize {
+		return nil // It may have to be retired next.
 	}
-	return ctx.Err()
+	entries, err := d.listUnlocated(ctx, issuer)
+	if err == nil && entries.Count > 0 {
+		return fmt.Errorf("%w: it has %d receipts from before rules version 3 that no ledger has reported to it yet; repeat the command once all ledgers have upgraded",
+			ErrUnsafeSeal, entries.Count)
+	}
+	return err
 }
 
 func (d *drain) drainLedger(ctx context.Context, ledger label.LedgerID) error {

@@ -32,14 +32,6 @@ type Report struct {
 	Unlocated []UnlocatedEntries `json:"unlocated,omitempty"`
 }
 
-// UnlocatedEntries are those that Issuer cannot reclaim, because it knows neither their owners nor their ledgers.
-type UnlocatedEntries struct {
-	Issuer label.LedgerID `json:"issuer"`
-	Count  int            `json:"count"`
-	// Digests holds up to reclaim.MaxUnlocatedDigests of them.
-	Digests []receipt.Digest `json:"digests"`
-}
-
 type holdingKey struct {
 	owner  receipt.PublicKey
 	issuer label.LedgerID

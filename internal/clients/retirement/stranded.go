@@ -111,20 +111,3 @@ func (r *run) submitReclaims(ctx context.Context, issuer label.LedgerID, ids []r
 	}
 	return group.Wait()
 }
-
-func (r *run) reportUnlocated(ctx context.Context, issuer label.LedgerID) error {
-	entries := UnlocatedEntries{Issuer: issuer}
-	for slot, isLast := uint64(0), false; !isLast; {
-		page, err := queryLedger[reclaim.UnlocatedPage](ctx, r.Network, issuer, reclaim.QueryUnlocated, slot)
-		if err != nil {
-			return err
-		}
-		entries.Count = page.Count
-		entries.Digests = append(entries.Digests, page.Digests[:min(len(page.Digests), reclaim.MaxUnlocatedDigests-len(entries.Digests))]...)
-		slot, isLast = page.NextSlot, page.NextSlot <= slot || len(entries.Digests) == reclaim.MaxUnlocatedDigests
-	}
-	if entries.Count > 0 {
-		r.report.addUnlocated(entries)
-	}
-	return nil
-}

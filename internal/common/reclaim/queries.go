@@ -22,9 +22,6 @@ const (
 	QueryUnlocated = "retirement/unlocated"
 )
 
-// MaxUnlocatedDigests bounds the unlocated digests that a retirement lists for one issuer.
-const MaxUnlocatedDigests = 1024
-
 // Progress is how far a ledger has taken the retirements.
 type Progress struct {
 	// Seals maps each ledger that it has sealed to the senders of the Sealed messages that it has applied, itself included.
@@ -35,8 +32,6 @@ type Progress struct {
 
 // UnlocatedPage describes the registry entries from before rules version 3 whose state the issuer has not learned.
 type UnlocatedPage struct {
-	// Count is that of all pages.
-	Count   int              `json:"count"`
 	Digests []receipt.Digest `json:"digests"`
 	// NextSlot is where the next page starts, or 0 after the last one.
 	NextSlot uint64 `json:"next_slot"`

@@ -73,7 +73,9 @@ func (a *authorityNetwork) QueryMatching(_ context.Context, id label.LedgerID, k
 		page, _ := target.ListUnresolved(query, 2, 1<<20)
 		return json.Marshal(page)
 	default:
-		return json.Marshal(reclaim.UnlocatedPage{Count: target.CountUnlocatedDigests()})
+		var page reclaim.UnlocatedPage
+		target.ScanUnlocatedDigests(0, math.MaxUint64, func(digest receipt.Digest) { page.Digests = append(page.Digests, digest) })
+		return json.Marshal(page)
 	}
 }
 

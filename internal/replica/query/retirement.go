@@ -42,16 +42,11 @@ func (s *Service) handleUnresolved(q request, parameters reclaim.UnresolvedQuery
 }
 
 func (s *Service) handleUnlocated(q request, startSlot uint64) (response, error) {
-	page := reclaim.UnlocatedPage{Count: s.config.Ledger.CountUnlocatedDigests()}
-	if page.Count > 0 {
-		// A digest can need a lookup on disk, so the range is short.
-		const rangeSize = reclaim.MaxUnlocatedDigests * 8
-		q.meter.addWork(rangeSize, receiptCost)
-		if isLastRange := s.config.Ledger.ScanUnlocatedDigests(startSlot, startSlot+rangeSize, func(digest receipt.Digest) {
-			page.Digests = append(page.Digests, digest)
-		}); !isLastRange {
-			page.NextSlot = startSlot + rangeSize
-		}
+	var page reclaim.UnlocatedPage
+	addDigest := func(digest receipt.Digest) { page.Digests = append(page.Digests, digest) }
+	q.meter.addWork(registryPageRecords, recordCost)
+	if isLastRange := s.config.Ledger.ScanUnlocatedDigests(startSlot, startSlot+registryPageRecords, addDigest); !isLastRange {
+		page.NextSlot = startSlot + registryPageRecords
 	}
 	return newJSONResponse(page), nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
@@ -53,6 +54,7 @@ func TestListingQueriesNeedARoleAtThisLedger(t *testing.T) {
 		api.QueryHoldings, api.QueryFeed, api.QueryBacklog, api.QueryIssuance, api.QueryWarrantMigration,
 		auditquery.QueryTotals, auditquery.QueryReceipts, auditquery.QueryDecisions, auditquery.QuerySettlements,
 		auditquery.QueryMovePage, auditquery.QueryAnswer, auditquery.QueryObservations, auditquery.QueryEvents,
+		reclaim.QueryProgress, reclaim.QueryStranded, reclaim.QueryUnresolved, reclaim.QueryUnlocated,
 	} {
 		t.Run(kind, func(t *testing.T) {
 			for _, identity := range []session.Client{{Role: session.RoleParticipant}, {Role: session.RoleOperator, Ledger: 1}} {

@@ -65,6 +65,12 @@ func TestReleasedNetworks(t *testing.T) {
 
 // startReleasedNetwork moves the replicas to free ports, and restores one from the stored backup.
 func startReleasedNetwork(t *testing.T, archivePath string) profile {
+	user, network := prepareReleasedNetwork(t, archivePath)
+	requireNoError(t, network.Start(newContext(t)))
+	return user
+}
+
+func prepareReleasedNetwork(t *testing.T, archivePath string) (profile, *devnet.Network) {
 	user := newProfile(t)
 	if output, err := exec.Command("tar", "-xf", archivePath, "-C", user.directory).CombinedOutput(); err != nil {
 		t.Fatalf("extract %s: %v\n%s", archivePath, err, output)
@@ -98,8 +104,7 @@ func startReleasedNetwork(t *testing.T, archivePath string) profile {
 	}
 	stopDevnetAfterTest(user, devnet.LoopbackHost)
 	network.Executable = executablePath
-	requireNoError(t, network.Start(newContext(t)))
-	return user
+	return user, network
 }
 
 // removeRedeemedState reports whether a recorded history ends with a redemption, and removes the fields that its release left empty.

@@ -128,6 +128,8 @@ func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
 	_, err = p.cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Kill, Target: chaos.Selector(name)})
 	requireNoError(t, err)
 	openOrder := holder.exportReceipt(holder.issueReceipt(1), destroyedLedger)
+	dryRun = runForResult[retirement.Report](p.auditor, "ledger", "retire", name, "--dry-run")
+	requireDeepEqual(t, "estimated count with an open order", dryRun.ReclaimedCount, basketSize-1+3+1)
 
 	arguments := []string{"ledger", "retire", name, "--reason", "destroyed", "--yes"}
 	requireContains(t, p.authority.requireExitCode(2, arguments[:len(arguments)-1]...).stderr, "--yes")

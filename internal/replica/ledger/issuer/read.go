@@ -87,7 +87,7 @@ func (r *Registry) ScanReservations(visit func(Reservation) bool) {
 }
 
 // IsResolvingRetirements reports whether this ledger still has work that needs no further message, and
-// that can change what ScanStranded or CountUnlocatedDigests returns.
+// that can change what ScanStranded or ScanUnlocatedDigests returns.
 func (r *Registry) IsResolvingRetirements() bool {
 	// A deferred Export can release a chain of parked steps that ends at a retired ledger.
 	hasDeferredSteps := slices.ContainsFunc(r.shared.GetSetting(state.SettingDeferredStatements), func(counterByte byte) bool { return counterByte != 0 })
@@ -107,9 +107,6 @@ func (r *Registry) HasParkedExport(retired label.Set) (isFound bool) {
 	})
 	return isFound
 }
-
-// CountUnlocatedDigests returns the number of digests of earlier releases whose states this issuer does not know. No Reclaim can replace them.
-func (r *Registry) CountUnlocatedDigests() int { return max(r.digests.Len()-r.preimages.Len(), 0) }
 
 // Counts holds the sizes of a Registry's tables.
 type Counts struct {

@@ -55,9 +55,9 @@ func (r *Registry) ListUnresolved(query reclaim.UnresolvedQuery, maxRecordCount,
 	return page, recordCount
 }
 
-// ScanUnlocatedDigests visits those that CountUnlocatedDigests counts, in the manner of ScanStranded.
+// ScanUnlocatedDigests visits the digests of earlier releases whose states this issuer does not know, in the manner of ScanStranded.
 func (r *Registry) ScanUnlocatedDigests(start, end uint64, visit func(receipt.Digest)) (isLastRange bool) {
-	return r.digests.ScanRange(start, end, func(key, _ []byte) {
+	return r.digests.Len() == 0 || r.digests.ScanRange(start, end, func(key, _ []byte) {
 		if !state.HasKey(r.preimages, key) {
 			visit(receipt.Digest(key))
 		}
