@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	strandingConcurrency = 4
+	strandingConcurrency = 16
 	retireFlags          = "--reason measure --yes"
 	// The checked trades of retire-busiest begin tradeLeadTime before the kill, and last for at most maxTradeSeconds.
 	tradeLeadTime   = 5 * time.Second
@@ -88,8 +88,8 @@ func runRetirement(ctx context.Context, n *network, p parameters, result *summar
 	return cmp.Or(err, newCommand(ctx, "reconcile").Run())
 }
 
-// runBusiestRetirement runs the standard workload. It then kills and retires the busiest
-// ledger during other trades, and checks each of those. No scenario can follow it.
+// runBusiestRetirement strands receipts at the busiest ledger and runs the standard workload. It then
+// kills and retires that ledger during other trades, and checks each of those. No scenario can follow it.
 func runBusiestRetirement(ctx context.Context, n *network, p parameters, result *summary) error {
 	trader, err := n.newParticipant("trader")
 	if err != nil {
@@ -97,6 +97,9 @@ func runBusiestRetirement(ctx context.Context, n *network, p parameters, result 
 	}
 	defer trader.Client.Close()
 	trades, err := tradecheck.PrepareTrades(ctx, trader, busiestLedger, p.tradeRate*maxTradeSeconds, *seed)
+	if err == nil {
+		err = n.strandReceipts(ctx, busiestLedger, p.strandedCount)
+	}
 	if err == nil {
 		err = runSteady(ctx, n, p, result)
 	}
@@ -114,6 +117,9 @@ func runBusiestRetirement(ctx context.Context, n *network, p parameters, result 
 	if err := errors.Join(err, submission.Finish(tradeLifetime)); err != nil {
 		return err
 	}
+	if figures.ReclaimedCount < p.strandedCount {
+		return fmt.Errorf("%d receipts were reclaimed, expected at least %d", figures.ReclaimedCount, p.strandedCount)
+	}
 	timing.Sleep(ctx, restoreTime)
 	figures.Trades, err = trades.CheckHoldings(ctx)
 	return errors.Join(err, newCommand(ctx, "reconcile").Run())
@@ -127,19 +133,20 @@ func countPrunedLedgers(ctx context.Context, sdk *client.Client, excluded label.
 	return count
 }
 
-// strandReceipts moves count new receipts to destination, from the lower ledgers in turn.
+// strandReceipts moves count new receipts to destination, from the other ledgers in turn.
 func (n *network) strandReceipts(ctx context.Context, destination label.LedgerID, count int) error {
 	owner, err := n.newParticipant("stranded")
 	if err != nil {
 		return err
 	}
 	defer owner.Client.Close()
+	issuers := label.NewRangeSet(*ledgerCount).Subtract(label.NewSet(destination)).Members()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(strandingConcurrency)
 	const basketSize = min(message.MaxWarrants, receipt.MaxInputs)
 	for offset := 0; offset < count && ctx.Err() == nil; offset += basketSize {
 		group.Go(func() error {
-			issuer := label.LedgerID(offset / basketSize % int(destination))
+			issuer := issuers[offset/basketSize%len(issuers)]
 			issued, err := owner.IssueReceipts(ctx, issuer, min(basketSize, count-offset), client.Options{})
 			if err == nil {
 				_, err = owner.TransferReceipts(ctx, driver.ListStates(issued), destination, client.Options{})

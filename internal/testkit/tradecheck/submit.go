@@ -2,6 +2,7 @@ package tradecheck
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -36,7 +37,8 @@ func (t *Trades) StartTrades(ctx context.Context, rate int, lifetime time.Durati
 				return
 			}
 			s.calls.Go(func() {
-				outcome, _ := t.driver.Client.Submit(waitContext, planned.request) // An error leaves it PENDING.
+				outcome, err := t.driver.Client.Submit(waitContext, planned.request) // An error leaves it PENDING.
+				planned.isTooLate = errors.Is(err, client.ErrLedgerRetired)
 				planned.status, planned.endTime = outcome.Status, time.Now()
 			})
 		}
