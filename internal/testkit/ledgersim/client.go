@@ -213,12 +213,9 @@ func (w *world) checkWatchesEnd() {
 		}
 		w.updateExcludedLedgers(id)
 	}
+	remaining := w.collectHealthyLedgers()
 	for _, open := range w.client.watchers {
-		// An issuer keeps the Settle of a fast order parked for as long as its registry lacks the input.
-		isUndone := open.order.getHeader().Mode == receipt.ModeFast && slices.ContainsFunc(open.GetProgress().Missing.Members(), func(issuer label.LedgerID) bool {
-			_, isOpen := w.nodes[issuer].FindRegistration(open.ID)
-			return isOpen && !w.retired.IsEmpty()
-		})
+		isUndone := !w.retired.IsEmpty() && remaining.HasParkedFastOrder(open.ID, open.order.getHeader())
 		w.coverage.CountIf("result.PendingFast", !open.hasEnded && isUndone)
 		if !open.hasEnded && !isUndone {
 			w.requireNoError(soundness.OrdersFinish.Errorf("order %x stays PENDING with %+v", open.ID[8:12], open.GetProgress()))

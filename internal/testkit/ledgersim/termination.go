@@ -133,6 +133,14 @@ func (w *world) listHealthyReceipts() (views []liveReceipt) {
 	return views
 }
 
+func (w *world) collectHealthyLedgers() soundness.Ledgers {
+	healthy := soundness.Ledgers{}
+	for id := range w.getHealthyLedgers().All() {
+		healthy[id] = w.nodes[id].Ledger
+	}
+	return healthy
+}
+
 // isRegistered is false without issuers.
 func (w *world) isRegistered(state *receipt.State, issuers label.Set) bool {
 	return !issuers.IsEmpty() && !slices.ContainsFunc(issuers.Members(), func(issuer label.LedgerID) bool { return !w.nodes[issuer].IsRegistered(state) })
@@ -140,7 +148,7 @@ func (w *world) isRegistered(state *receipt.State, issuers label.Set) bool {
 
 // checkConservation expects each remaining issuer's metal to be ACTIVE once, for its last registered owner, and no other record.
 func (w *world) checkConservation() {
-	healthy, remaining := w.getHealthyLedgers(), soundness.Ledgers{}
+	healthy, remaining := w.getHealthyLedgers(), w.collectHealthyLedgers()
 	for _, view := range w.listHealthyReceipts() {
 		if view.Status != message.StatusActive {
 			w.requireNoError(soundness.NoMetalLost.Errorf("receipt %v is still OUTGOING at ledger %d", view.State.ID, view.State.Controller))
@@ -149,9 +157,6 @@ func (w *world) checkConservation() {
 			w.requireNoError(soundness.CleanLabelIsGenuine.Errorf("receipt %v at ledger %d has label %v and confirmed=%t, but is not registered",
 				view.State.ID, view.State.Controller, view.Label, view.Confirmed))
 		}
-	}
-	for id := range healthy.All() {
-		remaining[id] = w.nodes[id].Ledger
 	}
 	w.requireNoError(w.outcomes.CheckOwners(remaining))
 	w.requireNoError(soundness.CheckMetalIsLive(remaining))

@@ -197,7 +197,7 @@ func (d *dishonestNetwork) checkConvergence() error {
 	}
 	for _, call := range d.Client.calls {
 		ledgers := call.sources.Union(call.Request.Order.Header.Issuers).Union(label.NewSet(call.decider))
-		if !call.IsDone() && ledgers.IsSubsetOf(d.honest.Union(d.retired)) {
+		if !call.IsDone() && ledgers.IsSubsetOf(d.honest.Union(d.retired)) && !current.HasParkedFastOrder(call.ID, &call.Request.Order.Header) {
 			return soundness.OrdersFinish.Errorf("%s request %x of ledgers %v has no outcome", call.Request.Kind, call.ID[8:12], ledgers)
 		}
 	}

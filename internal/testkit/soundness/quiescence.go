@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // CheckMetalIsLive needs a quiescent network in which every other ledger is retired. It checks that
@@ -31,6 +32,17 @@ func CheckMetalIsLive(honest Ledgers) error {
 		}
 	}
 	return nil
+}
+
+// HasParkedFastOrder needs a quiescent network. It reports whether an issuer keeps the Settle of a fast order parked,
+// because its registry lacks the input. A client that asks that issuer for the outcome then gets none.
+func (l Ledgers) HasParkedFastOrder(id receipt.OrderID, header *receipt.OrderHeader) bool {
+	for issuer := range header.Issuers.Intersect(l.collectIDs()).All() {
+		if _, isOpen := l[issuer].FindRegistration(id); isOpen && header.Mode == receipt.ModeFast {
+			return true
+		}
+	}
+	return false
 }
 
 // CheckRecordsAreReleased needs a network that has been idle since long after the last deadline, and in which every other ledger is
