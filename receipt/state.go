@@ -121,7 +121,8 @@ func (s *State) decode(reader *codec.Reader) {
 	s.Version, s.Terms = reader.ReadUvarint(), nil
 	if encoded, offset := reader.Position(); offset < len(encoded) && encoded[offset] == termsPrefix {
 		reader.ReadUint8()
-		if s.Terms = decodeTerms(reader); s.Terms == nil {
+		s.Terms = decodeTerms(reader)
+		if s.Terms == nil {
 			reader.Failf("terms are present but empty")
 		}
 	}

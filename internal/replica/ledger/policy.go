@@ -17,7 +17,7 @@ func (l *Ledger) handleSetPolicy(id receipt.OrderID, policy message.Policy) {
 	context.PutAnnouncement(l.id, context.GetRulesVersion(), policy)
 	context.CompleteRequest(&message.Event{Kind: message.EventPolicyChanged, ID: id, Policy: policy})
 	l.announcePolicy(context.Known)
-	l.destination.QueueAllOrders()
+	l.destination.QueueWaitingOrders()
 }
 
 func (l *Ledger) announcePolicy(receivers label.Set) {

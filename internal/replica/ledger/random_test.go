@@ -162,14 +162,13 @@ func (s *schedule) maybeChangePolicy() {
 		return
 	}
 	id := s.drawLedger()
-	request := &message.Request{Kind: message.RequestSetPolicy, Policy: message.Policy{
+	policy := message.Policy{
 		Version: s.nodes[id].Policy().Version + 1, ManualEndorsement: s.drawOneIn(4),
 		RequireConfirmed: !s.drawOneIn(3), AcceptedSources: label.NewSet(s.drawLedger()),
-	}}
-	s.addressRequest(id, request)
-	s.requireNoError(s.submitRequest(id, request, true))
-	if actual := s.nodes[id].Policy(); actual != request.Policy {
-		s.t.Fatalf("policy of ledger %d is %+v, expected %+v", id, actual, request.Policy)
+	}
+	s.setPolicy(id, policy)
+	if actual := s.nodes[id].Policy(); actual != policy {
+		s.t.Fatalf("policy of ledger %d is %+v, expected %+v", id, actual, policy)
 	}
 }
 

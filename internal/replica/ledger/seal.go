@@ -47,7 +47,7 @@ func (l *Ledger) maybeSealLedger(retirement *proof.Retirement) {
 		l.faults.RecordFault(receipt.OrderID{}, retired, &message.Request{Kind: message.RequestDeclareFaulty, Ledger: l.id, Payload: retirement.Declaration.AppendTo(nil)})
 	}
 	context.PutRetirement(retirement)
-	l.destination.QueueAllOrders()
+	l.destination.QueueWaitingOrders()
 	if retired == l.id {
 		return
 	}

@@ -15,9 +15,8 @@ func upgradeThrough(t *testing.T, setsPolicy bool, rulesVersions ...uint8) *node
 	for _, n.nodes[0].rulesVersion = range rulesVersions {
 		n.issueStates(0, 1)
 	}
-	if request := (&message.Request{Kind: message.RequestSetPolicy, Policy: message.Policy{Version: 1}}); setsPolicy {
-		n.addressRequest(0, request)
-		n.requireNoError(n.submitRequest(0, request, true))
+	if setsPolicy {
+		n.setPolicy(0, message.Policy{Version: 1})
 	}
 	n.upgradeLedger(0)
 	return n.nodes[0]

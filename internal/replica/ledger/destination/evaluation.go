@@ -107,7 +107,8 @@ func (r *Rules) CheckOrder(argument []byte) {
 	}
 	r.EvaluateOrder(orderID)
 	var order waitingOrder
-	switch r.loadOrder(orderID, &order); {
+	r.loadOrder(orderID, &order)
+	switch {
 	case !order.isStored:
 	case r.Block.Time > orderID.Deadline():
 		r.deleteOrder(&order) // Without an Export, nothing shows that this ledger is the destination.
@@ -116,11 +117,15 @@ func (r *Rules) CheckOrder(argument []byte) {
 	}
 }
 
-// QueueAllOrders makes every waiting order ready, after a change of the policy or a retirement.
-func (r *Rules) QueueAllOrders() {
-	for _, key := range state.SelectKeys(r.waiting, func([]byte) bool { return true }) {
+// QueueWaitingOrders makes as many orders ready as one budget covers, after a change of the policy or a
+// retirement. Another ledger controls their number, so any others wait for their next check.
+func (r *Rules) QueueWaitingOrders() {
+	remainingCount := r.PhaseWorkBytes / block.RecordWorkBytes
+	state.ScanAll(r.waiting, func(key, _ []byte) bool {
 		r.readyOrders = append(r.readyOrders, receipt.OrderID(key))
-	}
+		remainingCount--
+		return remainingCount > 0
+	})
 }
 
 // UnblockOrders makes the orders ready that wait for the outcome of this ledger's export of orderID.
