@@ -21,7 +21,9 @@ func (l *Ledger) prefetchMessages(batches []PreparedBatch, position messagePosit
 			continue
 		}
 		if summary := batch.getSummary(position.index); !summary.isMalformed {
-			table.PrefetchBytes(batch.Encoded[position.index])
+			if !isNotice(summary.kind) {
+				table.PrefetchBytes(batch.Encoded[position.index])
+			}
 			l.prefetchMessage(summary)
 		}
 		window = append(window, batch.getSummary(position.index))

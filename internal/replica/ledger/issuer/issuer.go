@@ -89,7 +89,6 @@ func NewRules(context *block.Context, registry *Registry, confirmLocally func(*r
 func (r *Rules) PrefetchStatement(orderID *receipt.OrderID, id *receipt.ID) {
 	r.reservations.Prefetch(orderID[:])
 	r.entries.PrefetchRecord(id[:])
-	r.secondSpends.prefetchSlot(id)
 }
 
 // PrefetchReservation speeds up HandleSettleNotice.
@@ -99,5 +98,6 @@ func (r *Rules) PrefetchReservation(orderID *receipt.OrderID) { r.reservations.P
 func (r *Rules) PrefetchReservedEntry(orderID *receipt.OrderID) {
 	if value, found := r.reservations.Get(orderID[:]); found {
 		r.entries.PrefetchRecord(peekLastInputID(value))
+		r.Registrations.PrefetchDecision(orderID)
 	}
 }

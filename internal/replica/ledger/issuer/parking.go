@@ -40,7 +40,7 @@ func (r *Rules) parkStep(parked *step) {
 	r.valueBuffer = parked.appendTo(r.valueBuffer[:0])
 	r.parkedSteps.Put(key[:], r.valueBuffer)
 	r.stepWaiters.AppendValue(missing.digest, key[:])
-	r.secondSpends.recordParkedStep(key, &missing.state)
+	r.maybeSelectSecondSpend(key, &missing.state)
 	for _, digest := range parked.produced {
 		r.pendingDigests.Put(digest[:], nil)
 	}

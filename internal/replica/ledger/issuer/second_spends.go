@@ -4,9 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -21,7 +19,7 @@ const (
 // seen exported. Neither a backlog nor an invented receipt causes such a step. It is
 // a hint for the resolver: it is not replicated, and it forgets old Exports.
 type secondSpendFilter struct {
-	// exports is a direct-mapped cache of each receipt's last exported version.
+	// exports is a direct-mapped cache of the last exported version of the receipts whose entries are deleted.
 	exports []exportSlot
 	// keys is a ring of the latest selected steps.
 	keys     [maxSecondSpends]StepKey
@@ -35,6 +33,7 @@ func (f *secondSpendFilter) findSlot(input *message.ReceiptVersion) (slot *expor
 	return &f.exports[index], exportSlot{binary.BigEndian.Uint32(input.ID[4:]) | 1, uint32(input.Version)}
 }
 
+// recordExport is for an input whose entry a settlement deletes. Any other entry shows the exported versions itself.
 func (f *secondSpendFilter) recordExport(input *message.ReceiptVersion, registrySize int) {
 	if f.exports == nil {
 		f.exports = make([]exportSlot, exportSlotsPerDigest)
@@ -48,14 +47,24 @@ func (f *secondSpendFilter) recordExport(input *message.ReceiptVersion, registry
 	*slot = value
 }
 
-func (f *secondSpendFilter) recordParkedStep(key StepKey, input *message.ReceiptVersion) {
-	// A Restore follows the Export of its input.
-	if f.exports == nil || message.Kind(key[0]) == message.KindRestore {
+func (f *secondSpendFilter) hasExport(input *message.ReceiptVersion) bool {
+	if f.exports == nil {
+		return false
+	}
+	slot, value := f.findSlot(input)
+	return slot.fingerprint == value.fingerprint && slot.version >= value.version
+}
+
+// maybeSelectSecondSpend takes a step that parks on input. It overwrites r.entry.
+func (r *Rules) maybeSelectSecondSpend(key StepKey, input *message.ReceiptVersion) {
+	if message.Kind(key[0]) == message.KindRestore { // It follows the Export of its input.
 		return
 	}
-	if slot, value := f.findSlot(input); slot.fingerprint == value.fingerprint && slot.version >= value.version {
-		f.keys[f.keyCount%len(f.keys)] = key
-		f.keyCount++
+	current, filter := &r.entry, &r.secondSpends
+	isExported := r.loadEntry(&input.ID, current) && (current.state.Version > input.Version || current.state.Version == input.Version && current.phase != entryResting)
+	if isExported || filter.hasExport(input) {
+		filter.keys[filter.keyCount%len(filter.keys)] = key
+		filter.keyCount++
 	}
 }
 
@@ -67,11 +76,4 @@ func (r *Registry) ListSecondSpends() (steps []ParkedStep) {
 		}
 	}
 	return steps
-}
-
-func (f *secondSpendFilter) prefetchSlot(id *receipt.ID) {
-	if f.exports != nil {
-		slot, _ := f.findSlot(&message.ReceiptVersion{ID: *id})
-		table.PrefetchValue(slot)
-	}
 }

@@ -2,7 +2,6 @@ package issuer
 
 import (
 	"bytes"
-	"iter"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/preimage"
@@ -14,17 +13,16 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// iterateSteps yields the groups of the statement's steps that each give one step of this issuer.
-func iterateSteps(statement *block.Message) iter.Seq[[]transition.Step] {
+// prepareSteps returns the statement's steps, and how many of them give one step of this issuer.
+func prepareSteps(statement *block.Message) (steps []transition.Step, groupSize int) {
 	statement.EnsureSteps()
-	groupSize := 1
 	switch {
 	case !statement.Order.Header.NamesIssuers() || statement.Kind == message.KindRestore:
 		statement.EnsureDigests()
 	case statement.Kind == message.KindSettle:
-		groupSize = len(statement.Steps)
+		return statement.Steps, len(statement.Steps)
 	}
-	return slices.Chunk(statement.Steps, groupSize)
+	return statement.Steps, 1
 }
 
 // HandleStatement applies or parks each step of a statement from its author's channel.
@@ -40,7 +38,7 @@ func (r *Rules) HandleStatement(statement *block.Message) {
 		r.discardPreparedSettle(&statement.OrderID)
 	}
 	cause := block.Refusal{Issuer: r.ID}
-	for sources := range iterateSteps(statement) {
+	for sources := range slices.Chunk(prepareSteps(statement)) {
 		switch {
 		case !r.selectStep(statement, sources):
 			if sources[0].Err != nil {
@@ -78,7 +76,7 @@ func (r *Rules) HandleRelayedStatement(statement *block.Message) {
 		return
 	}
 	statement.EnsureDigests()
-	for sources := range iterateSteps(statement) {
+	for sources := range slices.Chunk(prepareSteps(statement)) {
 		// A step that is parked, but ready, only waits for the budget. It may have been declined.
 		if r.selectStep(statement, sources) && !state.HasKey(r.parkedSteps, new(r.step.makeKey())[:]) && r.applyStep(&r.step) {
 			// This keeps the author's own copy of the step from parking.
@@ -136,7 +134,9 @@ func (r *Rules) applyExport(s *step, reserved *reservation) bool {
 	reserved.orderOutline = s.outline
 	reserved.hasPartialOutputs = reserved.hasPartialOutputs || s.isMerged && s.outline.issuers.Len() > 1
 	r.addInput(reserved, reservedInput{input.ID, s.positions[0], s.author, phase, s.outputs})
-	r.secondSpends.recordExport(input, r.entries.Heads.Len())
+	if keepsID := bytes.HasPrefix(s.outputs, input.ID[:]); !keepsID || s.holder == r.ID {
+		r.secondSpends.recordExport(input, r.entries.Heads.Len())
+	}
 	switch {
 	case !reserved.isComplete():
 	case s.holder == r.ID:
