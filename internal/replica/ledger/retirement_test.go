@@ -230,7 +230,7 @@ func TestRetirementStopsAnHonestLedgersOrders(t *testing.T) {
 	c.sealLedger(ledgerF, ledgerF)
 	counts := c.countEvents()
 	c.swapAtF()
-	c.transferReceipt(&c.issueStates(ledgerC, 1)[0], ledgerF, bob)
+	c.runOrder(c.buildOrderWithHeader(receipt.OrderHeader{Destination: ledgerF, Deadline: c.now.Add(orderLifetime), AllowTainted: true}, c.issueStates(ledgerC, 1)))
 	c.retireF()
 	if counts[message.EventSettled] > 0 {
 		t.Errorf("event counts are %v, expected no settlement", counts)
