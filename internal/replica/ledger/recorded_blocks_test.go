@@ -66,15 +66,17 @@ var recording struct {
 // TestRecordedBlocks executes the blocks of the scripts and random schedules of each released
 // version. Their messages, events and write digests, which cover the order of writes, must not change.
 func TestRecordedBlocks(t *testing.T) {
+	expectedCount := releasedRecordingCount
 	if *newRecordingName != "" {
+		expectedCount++
 		recordTests(t)
 		writeRecording(t, filepath.Join(recordingRoot, *newRecordingName+".gob.zst"), recording.ledgers)
 	}
 	paths, err := filepath.Glob(filepath.Join(recordingRoot, "*"))
-	if len(paths) != releasedRecordingCount {
-		t.Fatalf("%s has %d fixtures (error %v), expected releasedRecordingCount, which is %d", recordingRoot, len(paths), err, releasedRecordingCount)
+	if len(paths) != expectedCount {
+		t.Fatalf("%s has %d fixtures (error %v), expected %d; a new one must raise releasedRecordingCount", recordingRoot, len(paths), err, expectedCount)
 	}
-	if releasedRecordingCount == 0 {
+	if expectedCount == 0 {
 		t.Skip("no release has these rules; at the first one, run this test with -add-block-fixture")
 	}
 	for _, path := range paths {
@@ -188,6 +190,9 @@ func recordTests(t *testing.T) {
 }
 
 func writeRecording(t *testing.T, path string, ledgers []*recordedLedger) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o750); err != nil {
+		t.Fatal(err)
+	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		t.Fatal(err)

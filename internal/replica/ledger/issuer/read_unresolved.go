@@ -33,7 +33,7 @@ func (r *Registry) ListUnresolved(query reclaim.UnresolvedQuery, maxRecordCount,
 		}},
 	}
 	for cursor := query.Cursor; int(cursor.Part) < 2*len(sources); cursor = (reclaim.Cursor{Part: cursor.Part + 1}) {
-		source, isSpilled, isDone := sources[cursor.Part/2], cursor.Part%2 == 1, false
+		source, isSpilled := sources[cursor.Part/2], cursor.Part%2 == 1
 		visit := func(key, value []byte) bool {
 			source.addStates(key, value)
 			if isSpilled {
@@ -42,6 +42,7 @@ func (r *Registry) ListUnresolved(query reclaim.UnresolvedQuery, maxRecordCount,
 			recordCount++
 			return recordCount < maxRecordCount && len(page.States) < maxBytes
 		}
+		var isDone bool
 		if isSpilled {
 			isDone = source.records.ScanSpilled(cursor.AfterKey, visit)
 		} else {
