@@ -24,7 +24,9 @@ func TestParkedStepFloodPastQuota(t *testing.T) {
 		t.Skip("starts replica processes")
 	}
 	t.Parallel()
-	const liar, receiptCount, quotaBytes = minHonestLedgerCount, 10_000, 256 << 10
+	const liar, receiptCount, quotaBytes = minHonestLedgerCount, 20_000, 256 << 10
+	// The issuer parks each receipt's Export and each order's Settle.
+	const stepCount = receiptCount + receiptCount/byzantine.FloodOrderSize
 	ctx, cancel := context.WithTimeout(t.Context(), 2*recoveryTimeout)
 	defer cancel()
 	cluster, err := startClusterWithConditions(ctx, t.TempDir(), devnet.Options{LedgerCount: liar + 1}, conditions{ParkedStepMemoryBytes: quotaBytes}, liar)
@@ -48,7 +50,7 @@ func TestParkedStepFloodPastQuota(t *testing.T) {
 		if !result.Passed {
 			t.Fatalf("the run with fault %v failed", fault)
 		}
-		expectNoError(t, pollUntilSuccess(ctx, recoveryPollInterval, func() error { return checkSpilledSteps(ctx, cluster, sdk, 2*receiptCount) }))
+		expectNoError(t, pollUntilSuccess(ctx, recoveryPollInterval, func() error { return checkSpilledSteps(ctx, cluster, sdk, stepCount) }))
 	}
 }
 

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"context"
-	"errors"
 	"testing"
 	"time"
 
@@ -10,6 +9,8 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -46,9 +47,11 @@ func TestSavedSaleSurvivesARetirementWithoutClaims(t *testing.T) {
 	time.Sleep(time.Second)
 	operators.runCommand("ledger", "retire", "1", "--reason", "unreachable", "--yes", "--force")
 	outcome, err = seller.sdk.Watch(newContext(t), sales[1])
-	if outcome.Status != client.Pending || !errors.Is(err, client.ErrLedgerRetired) {
-		t.Errorf("status at the retired ledger is %v with error %v, expected ErrLedgerRetired", outcome.Status, err)
-	}
+	requireNoError(t, err)
+	requireDeepEqual(t, "status after the retirement", []any{outcome.Status, outcome.Reason}, []any{client.Refused, message.ReasonDestinationFaulty})
 	holdings := runForResult[struct{ Receipts []display.Receipt }](operators, "holdings", "--owner", "dave")
 	requireDeepEqual(t, "count of the buyer's receipts", len(holdings.Receipts), 1)
+	kept, _, err := seller.sdk.ListHoldings(newContext(t), client.Owner{PublicKey: seller.signer.PublicKey(), Signer: seller.signer}, label.NewSet(0))
+	requireNoError(t, err)
+	requireDeepEqual(t, "count of the seller's receipts", len(kept), 1)
 }
