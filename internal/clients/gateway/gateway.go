@@ -98,7 +98,7 @@ func newGateway(ctx context.Context, connection *client.Client, profile identity
 		tokenDigest: sha256.Sum256([]byte(token)), limitedTokens: NewTokenStore(profile), alerts: client.NewAlertReader(connection),
 		settler: &settler{
 			ctx: ctx, client: connection, locator: locator, metrics: metrics, watchSlots: make(chan struct{}, maxWatchedOrders), watchedOrders: new(sync.Map),
-			store: store, version1: version1Directory(filepath.Join(profile.Directory, "gateway", "requests")),
+			store: store, version1: findVersion1Directory(profile),
 		},
 		bufferedBytes: newSharedLimit(maxBufferedBytes),
 		readSlots:     newSharedLimit(maxConcurrentReads),

@@ -11,12 +11,22 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/clients/orderstore"
 	"github.com/tevora-clearing/tessera/internal/common/durable"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // version1Directory has one file per idempotency key, as earlier releases wrote them. It is only read.
+// The empty value stands for a profile without one, which saves a system call per key.
 type version1Directory string
+
+func findVersion1Directory(profile identity.Profile) version1Directory {
+	path := filepath.Join(profile.Directory, "gateway", "requests")
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return ""
+	}
+	return version1Directory(path)
+}
 
 type version1File struct {
 	FormatVersion int             `json:"format_version"`
@@ -32,9 +42,8 @@ func (d version1Directory) getPath(key string) string {
 
 // findRecord returns the Fingerprint and Request of an Idempotency-Key header, or fs.ErrNotExist.
 func (d version1Directory) findRecord(ctx context.Context, header string) (orderstore.Record, error) {
-	_, err := os.Stat(string(d))
-	if err != nil {
-		return orderstore.Record{}, err
+	if d == "" {
+		return orderstore.Record{}, fs.ErrNotExist
 	}
 	for _, key := range listKeySpellings(header) {
 		record, err := timing.AwaitCall(ctx, func() (orderstore.Record, error) { return readVersion1File(d.getPath(key)) })

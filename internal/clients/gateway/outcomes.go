@@ -28,7 +28,7 @@ const (
 
 // submitRequest sends request and keeps its outcome. isStored says that the store has request.
 func (s *settler) submitRequest(ctx context.Context, request *client.Request, isStored bool) (client.Outcome, error) {
-	outcome, err := s.client.Submit(ctx, request)
+	outcome, err := s.sendRequest(ctx, request, isStored)
 	if isStored && errors.Is(err, client.ErrLedgerRetired) { // A source may have exported it before its retirement.
 		outcome, err = s.client.Watch(ctx, request)
 	}
@@ -47,6 +47,20 @@ func (s *settler) submitRequest(ctx context.Context, request *client.Request, is
 		s.maybeWatchOrder(request, isStored)
 	}
 	return s.awaitSave(ctx, request, outcome, isStored), nil
+}
+
+// sendRequest is client.Client.Submit. For a stored request it omits the search for a proof file, which maybeLoadProofFile has done.
+func (s *settler) sendRequest(ctx context.Context, request *client.Request, isStored bool) (outcome client.Outcome, err error) {
+	if !isStored {
+		return s.client.Submit(ctx, request)
+	}
+	done := make(chan struct{})
+	s.client.SubmitAsync(ctx, request, func(result client.Outcome, failure error) {
+		outcome, err = result, failure
+		close(done)
+	})
+	<-done
+	return outcome, err
 }
 
 // awaitSave returns outcome once it is stored. A saved trade is Pending unless its proof is durable.

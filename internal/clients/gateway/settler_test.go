@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"strconv"
 	"sync"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/orderstore"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/internal/common/durable"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -116,6 +119,9 @@ func TestRetryUsesIdempotencyFileOfFormatVersion1(t *testing.T) {
 
 func TestRecordUnderQuotedKeyIsFoundByBothSpellings(t *testing.T) {
 	s := newTestSettler(t)
+	profile := identity.Profile{Directory: t.TempDir()}
+	requireNoError(t, os.MkdirAll(filepath.Join(profile.Directory, "gateway", "requests"), 0o700))
+	s.version1 = findVersion1Directory(profile)
 	content, err := json.Marshal(version1File{FormatVersion: 1, Request: (&message.Request{Kind: message.RequestEndorse}).AppendTo(nil)})
 	requireNoError(t, errors.Join(err, durable.CreateFile(s.version1.getPath(`"a\"b"`), content, 0o600)))
 	for _, key := range []string{`"a\"b"`, `a"b`} {
