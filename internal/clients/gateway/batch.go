@@ -103,6 +103,7 @@ func (b *batchCall) streamResponse(response http.ResponseWriter, request *http.R
 	for schedule.startReadyJobs(); schedule.runningCount > 0; schedule.startReadyJobs() {
 		select {
 		case <-ticker.C:
+			schedule.window.maybeGrow(time.Now(), len(schedule.ready) > 0)
 			flush()
 		case completion := <-schedule.completions:
 			schedule.completeJob(completion)

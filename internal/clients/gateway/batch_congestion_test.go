@@ -13,6 +13,7 @@ func TestOnlyAFileWithQueuedTradesIsCongested(t *testing.T) {
 			trades[index] = new(tradefile.Trade)
 		}
 		schedule := newBatchSchedule(trades, func(job batchJob) batchCompletion { return batchCompletion{batchJob: job} })
+		schedule.window.size = maxRunningTrades
 		schedule.startReadyJobs()
 		congestedCount := 0
 		for range schedule.runningCount {

@@ -3,13 +3,11 @@ package gateway
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/tradefile"
 )
-
-// maxRunningTrades bounds the trades of one batch that are in progress.
-const maxRunningTrades = maxConcurrentWrites
 
 type batchJob struct {
 	trade *tradefile.Trade
@@ -36,12 +34,13 @@ type batchSchedule struct {
 	completions               chan batchCompletion
 	runningCount, workerCount int
 	exceedsSlots              bool
+	window                    batchWindow
 }
 
 func newBatchSchedule(trades []*tradefile.Trade, run func(batchJob) batchCompletion) *batchSchedule {
 	capacity := min(len(trades), maxRunningTrades)
 	s := &batchSchedule{
-		run: run, failedDependencies: map[*tradefile.Trade]*tradefile.Trade{}, exceedsSlots: len(trades) > capacity,
+		run: run, failedDependencies: map[*tradefile.Trade]*tradefile.Trade{}, exceedsSlots: len(trades) > capacity, window: newBatchWindow(time.Now()),
 		jobs: make(chan batchJob, capacity), completions: make(chan batchCompletion, capacity),
 	}
 	for _, trade := range slices.Backward(trades) {
@@ -53,7 +52,7 @@ func newBatchSchedule(trades []*tradefile.Trade, run func(batchJob) batchComplet
 }
 
 func (s *batchSchedule) startReadyJobs() {
-	for len(s.ready) > 0 && s.runningCount < cap(s.jobs) {
+	for len(s.ready) > 0 && s.runningCount < s.window.size {
 		trade := s.ready[len(s.ready)-1]
 		s.ready = s.ready[:len(s.ready)-1]
 		s.jobs <- batchJob{trade, s.failedDependencies[trade], s.exceedsSlots && s.runningCount >= maxRunningTrades/2}
@@ -76,6 +75,7 @@ func (s *batchSchedule) stopWorkers() { close(s.jobs) }
 
 func (s *batchSchedule) completeJob(completion batchCompletion) {
 	s.runningCount--
+	s.window.completedCount++
 	for _, dependent := range completion.trade.Dependents {
 		if completion.status != client.Saved.String() || completion.failed != nil {
 			s.failedDependencies[dependent] = cmp.Or(completion.failed, completion.trade)
