@@ -58,3 +58,31 @@ The final code (4e3a3f1) ran three times each, alternately, on another such mach
 
 Each run starts a new gateway on the same store, so it includes opening the store and 160 connections. The gateway used under 6 of its 8 cores on average. Single requests
 became dearer as the store grew to 1.3 million trades; I did not separate that from the host's noise.
+
+## Under the commit protocol of rules version 4
+
+All runs shared 3 cores between the replicas, the gateway and the load, on a machine with a load average of 50 to 120 from other work. Rates therefore vary by a
+factor of two, and only the gateway's CPU time per trade separates the options. No run had 8 free cores.
+
+| Case | 877c948 | Version 4 |
+|---|---|---|
+| `transfer` of one receipt, 4 ledgers, median ms | 672; 680; 682 | 101; 99; 151 |
+| `transfer` of 1,024 receipts | 764; 760; 838 | 248; 311; 336 |
+| `transfer --fast` | | 92; 292; 377 |
+| `order cancel` of 1 and of 1,024 receipts | | 79; 67; 94 and 84; 77; 103 |
+| Trade file of 10 chains of 30 sales, trades/s | 23; 32; 18 | 185; 46; 31 |
+| Trade file of 30,000 chains of 3, 10 ledgers, trades/s | 7,377; 4,662; 3,977; 7,109 | 6,621; 5,617; 3,141; 7,232 |
+| 2,400 connections, requests/s | `EOF`; 4,531; 2,102 | 3,532; 3,573; 2,225 |
+
+The first figure of version 4 in the small cases precedes the pacer's change for busy shared machines. Alternating the two builds at a load of 150 gave 77 against 290 ms for `--fast`.
+So the protocol helped wherever a user waits, and not at all where the cores were full. In the large file, the gateway took about 45% of them.
+
+| Option | CPU per trade, µs | Result |
+|---|---|---|
+| Omit two lookups of missing files per key | 7% of a profile | Kept. Its gain is below the noise. |
+| Also reuse the goroutines that call the store, whose stacks' growth was 8 to 15% of a profile | 246; 305; 246 against 279; 334; 295, but then 214; 423; 387; 335 against 216; 256; 443; 182 | Dropped. The first three pairs misled me. |
+| Run 4,096 trades at once instead of 16,384 | 192; 197; 172 against 305; 245; 335 | Rejected: it would cap a file at 5,000/s across sites, and let one outage stop it. |
+| Start with 2,048, and grow that only while the rate rises or trades stall (with the first option) | 239; 207; 194; 207 against 399; 291; 358; 296 | Chosen. Trades/s were 5,225; 4,266; 5,483; 5,791 against 3,427; 4,392; 3,604; 4,364. |
+
+With 16,384 trades at once, each waited for seconds. Every collection scanned and shrank their stacks, and a chain's output was too old to use without a read.
+The window's price is that a file takes some seconds to reach 16,384 during an outage or across distant sites. Those two cases are tested only in a model.
