@@ -73,7 +73,7 @@ var reasonTexts = [reasonCount]struct{ name, description string }{
 	ReasonCancelled:               {"cancelled", "a signer of the order or the authority has cancelled it"},
 	ReasonIssuerDeclined:          {"issuer_declined", "an input lacks a valid signature, or differs from the registry of its issuer"},
 	ReasonSourceUnresponsive:      {"source_unresponsive", "the order needs the inputs of a source that has stopped acknowledging its channel"},
-	ReasonEarlierRelease:          {"earlier_release", "the order was signed for an earlier release, and has had no effect; enter it again as a new order"},
+	ReasonEarlierRelease:          {"earlier_release", "the order was signed for an earlier release; enter it again as a new order"},
 }
 
 // String returns the stable identifier of r, such as "input_not_active".
