@@ -162,7 +162,7 @@ func (w *world) reportOutcomes() {
 		case tracking.Refused, tracking.Expired:
 			w.outcomes.RecordRefused(ended.ID, ended.refusedBy)
 		case tracking.Abandoned:
-			w.outcomes.RecordRefused(ended.ID, label.NewSet(ended.Destination))
+			w.outcomes.RecordAbandoned(ended.ID)
 		case tracking.Retired:
 			if ended.isFast {
 				w.watchOrder(ended.order, false)

@@ -53,6 +53,7 @@ var ruleBugs = []plantedBug{
 	{"incomplete_reservation_is_confirmed", soundness.NeverHalfApplied + "|" + soundness.SavedIsFinal + "|" + soundness.ConditionsEnforced, rulesDirectory + "issuer/reservation.go", "return len(v.inputs) == v.inputCount && ", "return "},
 	{"registry_reserves_twice", soundness.OneController, rulesDirectory + "issuer/statements.go", "r.entry.phase != entryResting || ", ""},
 	{"destination_ignores_issuer_list", soundness.ConditionsEnforced, rulesDirectory + "destination/settlement.go", "return order.Header.HasIssuersOf(s.states)", "return true"},
+	{"abandonment_ignores_parked_settle", soundness.RefusedIsFinal, rulesDirectory + "issuer/read.go", "return parked.outline.mode == receipt.ModeFast || ", "return "},
 	{"anyone_cancels", soundness.ConditionsEnforced, rulesDirectory + "key_change.go", "body.Kind == message.RequestCancel && ", "false && "},
 	{"anything_is_reclaimed", soundness.OneController, rulesDirectory + "issuer/retirement.go", " || !r.entry.isStranded(r.Retired) {", " {"},
 }

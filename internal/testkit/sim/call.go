@@ -158,7 +158,7 @@ func (c *Call) recordResult(ledger label.LedgerID) {
 		s.outcomes.RecordRefused(c.ID, label.NewSet(ledger))
 	case tracking.Abandoned:
 		s.Coverage["client.Abandoned"]++
-		s.outcomes.RecordRefused(c.ID, label.NewSet(c.decider))
+		s.outcomes.RecordAbandoned(c.ID)
 	case tracking.HalfApplied:
 		// The client may not know yet that an issuer which has registered the order is retired.
 		excused := s.Dishonest.Union(s.retired.Subtract(label.NewSet(c.decider)))

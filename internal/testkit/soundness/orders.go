@@ -71,7 +71,7 @@ type orderRecord struct {
 	dishonestExports [][2]label.LedgerID
 	repeatedTo       label.Set
 
-	isSaved              bool
+	isSaved, isAbandoned bool
 	dependsOn, refusedBy label.Set
 }
 
@@ -250,6 +250,9 @@ func (c *OrderChecker) RecordRefused(id receipt.OrderID, ledgers label.Set) {
 	c.byID[id].refusedBy = c.byID[id].refusedBy.Union(ledgers)
 }
 
+// RecordAbandoned records that a client has reported REFUSED on the word of the issuers, because the destination is retired.
+func (c *OrderChecker) RecordAbandoned(id receipt.OrderID) { c.byID[id].isAbandoned = true }
+
 // CheckOutcomes needs a quiescent network, in which every ledger that has stopped is retired.
 func (c *OrderChecker) CheckOutcomes(dishonest, retired label.Set) error {
 	for _, record := range c.orders {
@@ -272,8 +275,11 @@ func (r *orderRecord) checkOutcome(dishonest, retired label.Set) error {
 	if r.isSaved && r.dependsOn.Intersect(untrusted).IsEmpty() && registeredBy != issuers {
 		return SavedIsFinal.Errorf("%v was SAVED", r)
 	}
+	if r.isAbandoned && !registeredBy.IsEmpty() && !r.issuers.Intersects(dishonest) {
+		return RefusedIsFinal.Errorf("%v was REFUSED by its issuers", r)
+	}
 	// A dishonest destination can refuse falsely and half-apply. So can a dishonest issuer, once the destination is retired.
-	if dishonest.Contains(destination) || retired.Contains(destination) && !r.issuers.Intersect(dishonest).IsEmpty() {
+	if dishonest.Contains(destination) || retired.Contains(destination) && r.issuers.Intersects(dishonest) {
 		return nil
 	}
 	if !r.refusedBy.IsSubsetOf(dishonest) && (!registeredBy.IsEmpty() || isPersisted) {
