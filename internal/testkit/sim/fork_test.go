@@ -64,6 +64,7 @@ func TestLogRepairHaltsAtAFork(t *testing.T) {
 
 func newForkScenario(t *testing.T, isCompacted bool) scenario {
 	options := DefaultOptions(1).WithFrequentSnapshots()
+	options.Storage.CompactionBlocks = 1000 // The fork has more blocks than the default.
 	if isCompacted {
 		options = options.WithFrequentCompactions()
 	}

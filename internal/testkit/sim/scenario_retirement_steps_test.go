@@ -12,7 +12,7 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-var retirementStride = flag.Int("retirement-stride", 9, "retire the ledgers at every Nth step of the swap; 1 tests all")
+var retirementStride = flag.Int("retirement-stride", 3, "retire the ledgers at every Nth step of the swap; 1 tests all")
 
 // TestRetirementAtEachStep destroys one or two ledgers of a swap before each of their sends and syncs, and retires them.
 func TestRetirementAtEachStep(t *testing.T) {
