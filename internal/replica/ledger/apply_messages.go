@@ -4,7 +4,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/block"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
@@ -38,28 +37,10 @@ func (l *Ledger) applyMessage(batch *PreparedBatch, index int) {
 	if summary.isInvalidStatement {
 		l.faults.RecordInvalidStatement(batch.Sender, len(batch.Encoded[index]))
 	}
-	switch {
-	case summary.isMalformed:
-	case isNotice(summary.kind):
-		l.handleNotice(summary.kind, batch.Sender, &summary.orderID)
-	default:
+	if !summary.isMalformed {
 		batch.loadMessage(index, &l.received)
 		l.handleMessage(&l.received)
 	}
-}
-
-// isNotice is true for the messages that have only an order ID. Their summaries save decoding them again.
-func isNotice(kind message.Kind) bool {
-	return kind == message.KindConfirmExport || kind == message.KindSettleNotice
-}
-
-func (l *Ledger) handleNotice(kind message.Kind, author label.LedgerID, orderID *receipt.OrderID) {
-	if kind == message.KindConfirmExport {
-		l.destination.HandleConfirmExport(author, orderID)
-		return
-	}
-	l.issuer.HandleSettleNotice(author, orderID)
-	l.source.HandleSettle(author, orderID)
 }
 
 // drainLocalWork applies the messages to this ledger and evaluates the orders
@@ -87,10 +68,13 @@ func (l *Ledger) handleMessage(received *block.Message) {
 	switch author, orderID := received.Author, &received.OrderID; received.Kind {
 	case message.KindExport:
 		l.destination.HandleExport(received)
-	case message.KindConfirmExport, message.KindSettleNotice:
-		l.handleNotice(received.Kind, author, orderID)
+	case message.KindConfirmExport:
+		l.destination.HandleConfirmExport(author, orderID)
 	case message.KindDecline:
 		l.destination.HandleDecline(received)
+	case message.KindSettleNotice:
+		l.issuer.HandleSettleNotice(author, orderID)
+		l.source.HandleSettle(author, orderID)
 	case message.KindSettle:
 		l.source.HandleSettle(author, orderID)
 	case message.KindReturn:

@@ -21,9 +21,7 @@ func (l *Ledger) prefetchMessages(batches []PreparedBatch, position messagePosit
 			continue
 		}
 		if summary := batch.getSummary(position.index); !summary.isMalformed {
-			if !isNotice(summary.kind) {
-				table.PrefetchBytes(batch.Encoded[position.index])
-			}
+			table.PrefetchBytes(batch.Encoded[position.index])
 			l.prefetchMessage(summary)
 		}
 		window = append(window, batch.getSummary(position.index))

@@ -262,12 +262,7 @@ func (s *DecisionStore) loadGroup(end receipt.Timestamp) (group *decisionGroup) 
 	return group
 }
 
-// addGroup expects as many decisions as the previous second has, which saves growing the index.
 func (s *DecisionStore) addGroup(end receipt.Timestamp) *decisionGroup {
-	expectedCount := 0
-	if previous := s.groups[end-decisionGroupInterval]; previous != nil {
-		expectedCount = previous.decisionCount
-	}
-	s.groups[end] = &decisionGroup{end: end, index: newPositionIndex(expectedCount)}
+	s.groups[end] = &decisionGroup{end: end, index: make(positionIndex, minPositionIndexSize)}
 	return s.groups[end]
 }

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"math/bits"
-
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 )
 
@@ -20,11 +18,6 @@ type positionIndexEntry struct {
 	hash uint32
 	// number is the position plus 1, or 0 in an empty entry.
 	number uint32
-}
-
-// newPositionIndex returns an index that holds count positions without growing.
-func newPositionIndex(count int) positionIndex {
-	return make(positionIndex, max(minPositionIndexSize, 1<<bits.Len(uint(count*positionIndexFactor))))
 }
 
 func (x positionIndex) getEntry(probe uint32) *positionIndexEntry { return &x[int(probe)&(len(x)-1)] }
