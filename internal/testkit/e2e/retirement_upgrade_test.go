@@ -29,7 +29,8 @@ func TestRetirementReclaimsTheReceiptsOfEarlierReleases(t *testing.T) {
 				if err := checkBacklogsEmpty(t, sdk); err != nil {
 					return err
 				}
-				if estimate = runForResult[retirement.Report](user, "ledger", "retire", fmt.Sprint(upgradedLostLedger), "--dry-run"); len(estimate.Unlocated) > 0 {
+				estimate = runForResult[retirement.Report](user, "ledger", "retire", fmt.Sprint(upgradedLostLedger), "--dry-run")
+				if len(estimate.Unlocated) > 0 {
 					return fmt.Errorf("issuer %d has %d unlocated entries", estimate.Unlocated[0].Issuer, estimate.Unlocated[0].Count)
 				}
 				return nil

@@ -30,10 +30,12 @@ func (t *Trades) StartTrades(ctx context.Context, rate int, lifetime time.Durati
 				continue
 			}
 			dueTime = dueTime.Add(time.Second / time.Duration(rate))
-			if timing.Sleep(startContext, time.Until(dueTime)); startContext.Err() != nil {
+			timing.Sleep(startContext, time.Until(dueTime))
+			if startContext.Err() != nil {
 				return
 			}
-			if planned.request, s.err = t.signRequest(planned, client.Options{Lifetime: lifetime}); s.err != nil {
+			planned.request, s.err = t.signRequest(planned, client.Options{Lifetime: lifetime})
+			if s.err != nil {
 				return
 			}
 			s.calls.Go(func() {
