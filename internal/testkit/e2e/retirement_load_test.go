@@ -51,8 +51,8 @@ func TestRetirementUnderLoadNeedsNoArchiveAndNoProof(t *testing.T) {
 	})
 	t.Log(counts)
 	for _, shape := range []string{"sale", "swap", "merge", "split"} {
-		if counts[shape+" SAVED"] == 0 || counts[shape+" REFUSED"] == 0 {
-			t.Errorf("counts are %v, expected a SAVED and a REFUSED %s", counts, shape)
+		if counts[shape+" SAVED"] == 0 || counts[shape+" REFUSED"] == 0 || counts[shape+" PENDING"] > 0 {
+			t.Errorf("counts are %v, expected a SAVED, a REFUSED and no PENDING %s", counts, shape)
 		}
 	}
 	if trades.CountSavedAfter(retirementTime) == 0 {

@@ -16,7 +16,7 @@ const maxReportedErrors = 10
 
 // Counts holds the number of submitted trades to the retired ledger, by shape and outcome, such as
 // "swap SAVED". Those to other ledgers are under "other" instead of their shape, and those
-// that named a ledger whose retirement the client knew under "ledger_retired".
+// that the client has not sent under "unsent".
 type Counts map[string]int
 
 // CheckHoldings must follow the retirement and Submission.Finish. The metal of each remaining issuer must be
@@ -34,8 +34,8 @@ func (t *Trades) CheckHoldings(ctx context.Context) (Counts, error) {
 		}
 		switch {
 		case planned.request == nil:
-		case planned.isTooLate:
-			counts["ledger_retired"]++
+		case planned.isUnsent:
+			counts["unsent"]++
 		case planned.destination == t.target:
 			counts[fmt.Sprint(planned.shape, " ", planned.status)]++
 		default:

@@ -40,7 +40,7 @@ func (t *Trades) StartTrades(ctx context.Context, rate int, lifetime time.Durati
 			}
 			s.calls.Go(func() {
 				outcome, err := t.driver.Client.Submit(waitContext, planned.request) // An error leaves it PENDING.
-				planned.isTooLate = errors.Is(err, client.ErrLedgerRetired)
+				planned.isUnsent = errors.Is(err, client.ErrLedgerRetired) || errors.Is(err, client.ErrOverloaded)
 				planned.status, planned.endTime = outcome.Status, time.Now()
 			})
 		}

@@ -56,8 +56,8 @@ type trade struct {
 	request *client.Request
 	status  client.Status
 	endTime time.Time
-	// isTooLate means that the client has answered with ErrLedgerRetired.
-	isTooLate bool
+	// isUnsent means that the client has refused to send it, for a ledger that is retired or overloaded.
+	isUnsent bool
 }
 
 // Trades is a set of independent orders between two owners. The swaps and merges have two issuers.
