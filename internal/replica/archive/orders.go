@@ -147,17 +147,25 @@ func FindRequest(store Store, network receipt.NetworkID, id receipt.OrderID) ([]
 }
 
 // findRequestInBlock returns the encoded request id if the block at height has it, from
-// a client or in a source's message, and otherwise nil.
+// a client, in a cancellation or in a source's message, and otherwise nil.
 func findRequestInBlock(store Store, height uint64, network receipt.NetworkID, id receipt.OrderID) (_ []byte, isSigned bool, _ error) {
 	payload, err := ReadPayload(store, height)
 	if err != nil {
 		return nil, false, err
 	}
 	var request message.Request
+	var cancelled []byte
 	for _, encoded := range payload.Requests {
-		if request.Parse(encoded) == nil && request.ComputeID(network) == id {
+		switch {
+		case request.Parse(encoded) != nil:
+		case request.ComputeID(network) == id:
 			return bytes.Clone(encoded), true, nil
+		case request.Kind == message.RequestCancel && request.CancelledOrder.ComputeID(network) == id:
+			cancelled = (&message.Request{Kind: message.RequestOrder, Order: request.CancelledOrder}).AppendTo(nil)
 		}
+	}
+	if cancelled != nil {
+		return cancelled, false, nil
 	}
 	order, err := findDeliveredOrder(&payload, network, id)
 	if order == nil || !order.IsComplete() {

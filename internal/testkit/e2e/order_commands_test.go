@@ -82,6 +82,7 @@ func TestCancelledOrderFileCannotSettle(t *testing.T) {
 			requireContains(t, user.requireExitCode(4, "order", "cancel", created.OrderID.String(), "--timeout", "2s").stderr, "pass its file")
 		}
 		requireContains(t, user.runForOutcome(3, "order", "cancel", argument, "--key", "alice").Reason, "cancelled:")
+		requireContains(t, user.runForOutcome(3, "order", "status", created.OrderID.String()).Reason, "cancelled:")
 		user.runCommand("order", "sign", "swap.json", "--key", "bob", "--yes")
 		requireContains(t, user.runForOutcome(3, "order", "submit", "swap.json").Reason, "cancelled:")
 		requireNoError(t, os.Remove(user.joinPath("swap.json")))
