@@ -20,8 +20,8 @@ var (
 	ErrNotFound         = errors.New("not found")
 	ErrPruned           = errors.New("history is pruned")
 	ErrInvalidFile      = errors.New("invalid file")
-	// ErrLedgerRetired ends every call to a retired ledger. If an order was sent to it earlier,
-	// the owners of the receipts that replace its inputs show whether it took effect.
+	// ErrLedgerRetired ends every new call to a retired ledger. For an earlier order it means that no remaining
+	// ledger can decide it. The owners of the receipts that replace its inputs then show whether it took effect.
 	ErrLedgerRetired = errors.New("the ledger is retired")
 	// ErrDishonestLedger reports a quorum's answer that no honest ledger can give.
 	ErrDishonestLedger = errors.New("the ledger's answer violates the protocol")

@@ -38,8 +38,8 @@ type Request struct {
 	// Blocks up to these heights, of the deciding ledger and of the only source,
 	// were certified before the request existed. Zero means unknown.
 	priorDeciderHeight, priorSourceHeight uint64
-	// isNewAfterRetirement means that the deciding ledger was retired before the request existed.
-	isNewAfterRetirement bool
+	// isNew is set by MarkNew. isNewAfterRetirement means that a source or the deciding ledger was retired by then.
+	isNew, isNewAfterRetirement bool
 	// isHeaderOnly marks a result of findHeaderOfRetiredOrder, which can only be watched.
 	isHeaderOnly bool
 	// buildError is the error of a Build method that returns none.
@@ -56,7 +56,8 @@ type Request struct {
 // sent can turn a saved order into a false refusal.
 func (c *Client) MarkNew(request *Request) *Request {
 	sources, decider := request.getRoute()
-	request.priorDeciderHeight, request.isNewAfterRetirement = c.getCertifiedHeight(decider), c.keyring.RetiredLedgers().Contains(decider)
+	request.priorDeciderHeight, request.isNewAfterRetirement = c.getCertifiedHeight(decider), c.keyring.RetiredLedgers().Intersects(request.listLedgers())
+	request.isNew = true
 	if sources.Len() == 1 {
 		for source := range sources.All() {
 			request.priorSourceHeight = c.getCertifiedHeight(source)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/clients/tracking"
@@ -38,7 +39,7 @@ func (c *Client) submitRequest(ctx context.Context, request *Request, wasSaved b
 	if wasSaved {
 		op.OnOutage = tracking.OutageSkip
 	}
-	if op.isOrder && !request.isNewAfterRetirement && c.keyring.RetiredLedgers().Contains(op.Destination) {
+	if op.isOrder && !request.isNewAfterRetirement && c.keyring.RetiredLedgers().Intersects(request.listLedgers()) {
 		c.startWatch(op, request.Order.Sources()) // An earlier call may have sent it.
 		return
 	}
@@ -58,7 +59,7 @@ func (c *Client) submitRequest(ctx context.Context, request *Request, wasSaved b
 	if unchecked.IsEmpty() || request.AllowUnavailable {
 		c.addTrackers(op, sources)
 	} else {
-		go c.addTrackersIfReady(op, sources, unchecked)
+		go c.addTrackersIfReady(op, sources, unchecked, request.isNew)
 	}
 }
 
@@ -86,8 +87,11 @@ func (c *Client) startWatch(op *operation, sources label.Set) {
 }
 
 // addTrackersIfReady waits for a check of the readiness of unchecked.
-func (c *Client) addTrackersIfReady(op *operation, sources, unchecked label.Set) {
-	if err := c.checkReadiness(op.Context, unchecked); err != nil {
+func (c *Client) addTrackersIfReady(op *operation, sources, unchecked label.Set, isNew bool) {
+	err := c.checkReadiness(op.Context, unchecked)
+	if op.isOrder && !isNew && errors.Is(err, ErrLedgerRetired) {
+		op.Encoded = nil // Another client may have sent it before the retirement, so it is only watched.
+	} else if err != nil {
 		c.inFlight.Add(-1)
 		op.result, op.cause = tracking.Failed, err
 		op.finishCall(c)

@@ -29,9 +29,6 @@ const (
 // submitRequest sends request and keeps its outcome. isStored says that the store has request.
 func (s *settler) submitRequest(ctx context.Context, request *client.Request, isStored bool) (client.Outcome, error) {
 	outcome, err := s.sendRequest(ctx, request, isStored)
-	if isStored && errors.Is(err, client.ErrLedgerRetired) { // A source may have exported it before its retirement.
-		outcome, err = s.client.Watch(ctx, request)
-	}
 	if isStored && errors.Is(err, client.ErrUnavailable) && request.Order.Sources().Len() > 1 { // A source may have exported it before its outage.
 		watchContext, cancel := context.WithTimeout(ctx, earlierOutcomeTimeout)
 		defer cancel()

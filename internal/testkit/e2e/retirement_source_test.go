@@ -1,0 +1,60 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/tevora-clearing/tessera/internal/devnet"
+	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
+)
+
+// startSourceNetwork returns a receipt of alice that ledger 0 has issued and ledger 1 holds. Its ledgers accept fast orders.
+func startSourceNetwork(t *testing.T) (_ profile, _ *chaos.Cluster, id string) {
+	user := newProfile(t)
+	cluster, err := chaos.StartCluster(t.Context(), user.directory, devnet.Options{LedgerCount: 3})
+	requireNoError(t, err)
+	stopDevnetAfterTest(user, devnet.LoopbackHost)
+	user.createKey("alice")
+	user.createKey("bob")
+	id = user.issueCopper("0", "alice")
+	user.runCommand("transfer", id, "--to-ledger", "1")
+	return user, cluster, id
+}
+
+func destroyAndRetireSource(user profile, cluster *chaos.Cluster) {
+	_, err := cluster.InjectFault(user.t.Context(), chaos.Fault{Kind: chaos.Kill, Target: "1"})
+	requireNoError(user.t, err)
+	user.runCommand("ledger", "retire", "1", "--reason", "destroyed", "--yes", "--force")
+}
+
+func TestRepeatedOrderHasItsOutcomeAfterItsSourceIsRetired(t *testing.T) {
+	t.Parallel()
+	user, cluster, id := startSourceNetwork(t)
+	uninformed := newProfile(t)
+	enrollClient(user, uninformed, "--name", "uninformed")
+	path := user.joinPath("order.json")
+	user.runCommand("order", "create", "--transfer", id+"=bob", "--to-ledger", "2", "--output", path)
+	user.runCommand("order", "sign", path, "--key", "alice", "--yes")
+	user.runForOutcome(0, "order", "submit", path)
+	destroyAndRetireSource(user, cluster)
+	user.runForOutcome(0, "order", "submit", path)
+	uninformed.runForOutcome(0, "order", "submit", path)
+}
+
+func TestUndoneFastOrderIsRefused(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "outcome of the undone order is PENDING", func(t *testing.T) {
+		user, cluster, id := startSourceNetwork(t)
+		endPartition, err := cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Partition, Target: "0"})
+		requireNoError(t, err)
+		sale := user.runForOutcome(0, "transfer", id, "--to-ledger", "2", "--from-owner", "alice", "--to-owner", "bob", "--fast")
+		// The issuer seals the source before its resolver can fetch the Export from the destination.
+		user.requireExitCode(1, "ledger", "retire", "1", "--reason", "destroyed", "--yes", "--force", "--timeout", "5s")
+		requireNoError(t, endPartition())
+		destroyAndRetireSource(user, cluster)
+		requireContains(t, user.runCommand("holdings", "--owner", "alice"), "copper")
+		if user.tryCommand("order", "status", sale.OrderID.String(), "--timeout", "3s").exitCode == 4 {
+			t.Fatal("outcome of the undone order is PENDING, expected REFUSED")
+		}
+	})
+}
