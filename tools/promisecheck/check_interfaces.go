@@ -38,7 +38,7 @@ func (c *checker) checkCode(recorded *call) {
 		return
 	}
 	expected := outcomeCodes[recorded.Interface][client.Saved]
-	if recorded.Kind == callSubmit || recorded.Kind == callStatus {
+	if recorded.hasOutcome() {
 		expected = outcomeCodes[recorded.Interface][recorded.Status]
 	} else if recorded.Interface == viaCLI && recorded.Kind != callFind &&
 		(!recorded.Unavailable.IsEmpty() || slices.ContainsFunc(recorded.Balances, balance.hasDifference)) {

@@ -46,6 +46,8 @@ type networkFacts struct {
 type checker struct {
 	networkFacts
 	report
+	// retired has the ledgers that the last phase retires.
+	retired   label.Set
 	decisions map[receipt.OrderID]*decision
 	// outputs are in ascending order of version.
 	outputs map[receipt.ID][]*output
@@ -66,8 +68,10 @@ func checkCalls(calls []call, facts networkFacts) report {
 		outputs: map[receipt.ID][]*output{}, unsaved: map[receipt.ID][]*decision{}, detectedAt: map[label.LedgerID]time.Duration{},
 	}
 	slices.SortStableFunc(calls, func(a, b call) int { return cmp.Compare(a.End, b.End) })
-	calls = c.checkRetirement(calls)
+	c.retired = listRetiredLedgers(calls)
 	c.resolveIdempotencyKeys(calls)
+	c.checkCommits(calls)
+	calls = c.checkRetirement(calls)
 	c.collectEvidence(calls)
 	c.collectPolicies(calls)
 	c.collectDecisions(calls)
@@ -111,7 +115,7 @@ func checkCalls(calls []call, facts networkFacts) report {
 }
 
 func (c *checker) collectDecisions(calls []call) {
-	lastCalls := map[callKind]map[receipt.OrderID]*call{callSubmit: {}, callStatus: {}}
+	lastCalls := map[callKind]map[receipt.OrderID]*call{callSubmit: {}, callStatus: {}, callCancel: {}}
 	for index := range calls {
 		recorded := &calls[index]
 		if recorded.IsShed {
@@ -142,13 +146,16 @@ func (c *checker) collectDecisions(calls []call) {
 	}
 }
 
-// areViewsEqual compares the origins only if both views have one, because JSON omits it.
+// areViewsEqual compares the origins only if both views have one, because JSON omits it, as it does a redeemed receipt's controller.
 // A repeated outcome also shows the taint that the client has learned of meanwhile.
 func (c *checker) areViewsEqual(a, b message.ReceiptView) bool {
 	liars := a.Label.Ledgers().Intersect(c.dishonest)
 	a.TaintedBy, b.TaintedBy = a.TaintedBy.Subtract(liars), b.TaintedBy.Subtract(liars)
 	if unset := (receipt.State{}).Origin; a.State.Origin == unset || b.State.Origin == unset {
 		a.State.Origin = b.State.Origin
+	}
+	if a.Status == message.StatusRedeemed {
+		a.State.Controller = b.State.Controller
 	}
 	return bytes.Equal(a.AppendTo(nil), b.AppendTo(nil))
 }
@@ -219,9 +226,8 @@ func (c *checker) checkConservation(decided *decision) {
 	}
 	for index, view := range decided.Views {
 		addBacking(produced, view.State.Backing)
-		owner := decided.Owner
+		owner := decided.getNewOwner(index)
 		if decided.IsSwap {
-			owner = decided.Inputs[(index+1)%2].Owner
 			c.require(view.Confirmed, ruleAtomicity, decided.call, "swap %v settled with unconfirmed receipt %v", decided.OrderID, view.State.ID)
 		}
 		c.require(view.State.Owner == owner, ruleAtomicity, decided.call, "owner is %v, expected %v", view.State.Owner, owner)
@@ -235,7 +241,7 @@ func (c *checker) checkTerms(decided *decision) {
 		if !view.Status.IsLive() {
 			continue
 		}
-		if decided.IsConfirmedMode {
+		if !decided.IsFastMode {
 			c.require(view.Confirmed, ruleOrderTerms, decided.call, "order %v in confirmed mode saved the unconfirmed receipt %v", decided.OrderID, view.State.ID)
 		}
 		if c.isUnderRequireConfirmed(decided) {

@@ -11,7 +11,11 @@ import (
 func (c *checker) checkOutage(recorded *call) {
 	hasLiveView := slices.ContainsFunc(recorded.Views, func(view message.ReceiptView) bool { return view.Status.IsLive() })
 	if recorded.MustSucceed {
-		c.require(hasLiveView && recorded.Error == "" && (recorded.Kind != callSubmit || recorded.Status == client.Saved),
+		hasSucceeded := hasLiveView && (recorded.Kind != callSubmit || recorded.Status == client.Saved)
+		if recorded.Kind == callCancel {
+			hasSucceeded = recorded.Status == client.Refused
+		}
+		c.require(hasSucceeded && recorded.Error == "",
 			ruleIsolation, recorded, "the call failed while only the unrelated ledgers %v were stopped: %s %s", recorded.Stopped, recorded.Reason, recorded.Error)
 	}
 	if len(recorded.Views) == 0 {

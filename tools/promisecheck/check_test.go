@@ -134,8 +134,21 @@ var alterations = []struct {
 	{ruleReconcile, "difference of 5", func(c []call) { c[reconcileIndex].Balances[0].Difference = "5" }},
 	{ruleReconcile, "outstanding", func(c []call) { c[reconcileIndex].Balances = nil }},
 	{ruleOrderTerms, "trusts only", func(c []call) { c[transferIndex].Trusted.Add(1) }},
-	{ruleOrderTerms, "confirmed mode", func(c []call) { c[transferIndex].IsConfirmedMode, c[transferIndex].Views[0].Confirmed = true, false }},
-	{ruleOrderTerms, "require_confirmed", func(c []call) { c[transferIndex].Views[0].Confirmed = false }},
+	{ruleOrderTerms, "confirmed mode", func(c []call) { c[transferIndex].Views[0].Confirmed = false }},
+	{ruleOrderTerms, "require_confirmed", func(c []call) { c[transferIndex].IsFastMode, c[transferIndex].Views[0].Confirmed = true, false }},
+	{ruleRegistration, "certificates of", func(c []call) { c[transferIndex].Interface = viaSDK }},
+	{ruleRegistration, "were stopped", func(c []call) { c[transferIndex].Stopped.Add(0) }},
+	{ruleFastOrder, "depends on", func(c []call) { c[statusIndex].DependsOn = label.NewSet(0, 1) }},
+	{ruleFastOrder, "depends on", func(c []call) { c[statusIndex].AsksFast, c[statusIndex].DependsOn = true, label.NewSet(1) }},
+	{ruleFastOrder, "undone in part", func(c []call) {
+		c[transferIndex].IsFastMode, c[transferIndex].Inputs = true, append(c[transferIndex].Inputs, receipt.State{Controller: 1})
+	}},
+	{ruleCancellation, "nobody", func(c []call) { c[statusIndex].Status, c[statusIndex].Reason = client.Refused, "cancelled" }},
+	{ruleCancellation, "before its submission", func(c []call) {
+		c[evidenceIndex] = call{Kind: callCancel, OrderID: receipt.OrderID{3}, Status: client.Saved}
+	}},
+	{ruleFinalOutcome, "is REFUSED", func(c []call) { c[statusIndex].Kind, c[statusIndex].Status = callCancel, client.Refused }},
+	{ruleIsolation, "cancel via sdk", func(c []call) { c[evidenceIndex] = call{Kind: callCancel, MustSucceed: true} }},
 	{rulePolicy, "expected one of", func(c []call) { c[evidenceIndex].Kind = callGetPolicy }},
 	{rulePolicy, "saved policy version", func(c []call) {
 		c[evidenceIndex] = call{Kind: callSetPolicy, Status: client.Saved, Policy: message.Policy{Version: 2}}
@@ -185,7 +198,7 @@ func TestEachRuleCatchesAnAlteredRecord(t *testing.T) {
 
 func TestRuleThatNeverAppliesFailsTheRun(t *testing.T) {
 	result := checkCalls(buildValidRecord(), networkFacts{})
-	for _, unchecked := range []rule{ruleIsolation, ruleUnverified, rulePolicy, ruleOldDisk, ruleOverload, ruleRetention, ruleCompaction, ruleRetirement} {
+	for _, unchecked := range []rule{ruleIsolation, ruleUnverified, rulePolicy, ruleOldDisk, ruleOverload, ruleRetention, ruleCompaction, ruleRetirement, ruleOpenOrder, ruleCancellation} {
 		if result.checkCoverage([]rule{unchecked}) == nil {
 			t.Errorf("rule %s has %d checks, expected 0 and an error", unchecked, result.checkCounts[unchecked])
 		}

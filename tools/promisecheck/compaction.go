@@ -19,9 +19,9 @@ const (
 	agingStepDelay   = 5 * time.Second
 )
 
-func (r *recorder) consumeIDs(count int) error {
-	log.Printf("consuming %d IDs at ledger 0", count)
-	return r.runOperatorCommand("bench", "age", "--ledger", "0", "--consumed-ids", fmt.Sprint(count))
+func (r *recorder) consumeIDs(ledger label.LedgerID, count int) error {
+	log.Printf("consuming %d IDs at ledger %d", count, ledger)
+	return r.runOperatorCommand("bench", "age", "--ledger", fmt.Sprint(ledger), "--consumed-ids", fmt.Sprint(count))
 }
 
 func (r *recorder) ageUntilCompacted(cluster *chaos.Cluster) error {
@@ -30,7 +30,7 @@ func (r *recorder) ageUntilCompacted(cluster *chaos.Cluster) error {
 		if err != nil || starts[0] > 1 {
 			return err
 		}
-		if err := r.consumeIDs(agingStepIDCount); err != nil {
+		if err := r.consumeIDs(0, agingStepIDCount); err != nil {
 			return err
 		}
 		time.Sleep(agingStepDelay)

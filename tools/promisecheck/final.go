@@ -47,7 +47,10 @@ func (r *recorder) recordFinalState() {
 	r.isFinalPhase = true
 	log.Printf("reading %d outcomes by ID, and %d receipts", len(r.orders), len(ids))
 	for _, signed := range r.orders {
-		group.Go(func() error { r.requestStatus(drawWeightedInterface(), signed, finalCallTimeout); return nil })
+		group.Go(func() error {
+			r.requestStatus(drawWeightedInterface(), signed.withoutFast(), finalCallTimeout)
+			return nil
+		})
 	}
 	for ledger := range ledgers.All() {
 		for _, view := range r.readClaims(finalCallTimeout, ledger, ids...) {

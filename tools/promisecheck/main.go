@@ -39,6 +39,8 @@ type options struct {
 	hasPolicyChanges                         bool
 	hasOldDisks                              bool
 	hasCompaction                            bool
+	interruptsRetirement                     bool
+	destroyedLedgerCount, lotCount           int
 	consumedIDCount                          int
 	peakRate, peakReceiptCount, overloadRate int
 }
@@ -46,7 +48,7 @@ type options struct {
 func main() {
 	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	exitIfChildProcess(ctx)
-	result, err := runCheck(ctx, parseOptions(os.Args[1:]))
+	result, err := runCheck(ctx, os.TempDir(), parseOptions(os.Args[1:]))
 	result.printResults()
 	if err != nil || len(result.violations) > 0 {
 		log.Fatalf("FAILED: %d violations, error: %v", len(result.violations), err)
@@ -80,7 +82,10 @@ func parseOptions(arguments []string) (parsed options) {
 	flags.BoolVar(&parsed.hasDoubleSpend, "double-spend", false, "the last ledger spends a receipt twice in the middle of the run")
 	flags.BoolVar(&parsed.hasLateStart, "late-start", false, "before the faults, one replica of each ledger first starts late, and another gets a recreated disk")
 	flags.BoolVar(&parsed.hasOutages, "outages", true, "after the faults, kill one ledger, and then pause all but one")
-	flags.BoolVar(&parsed.hasRetirement, "retirement", true, "at the end, destroy ledger 0, and retire it and any dishonest ledger; skipped with -retention-size")
+	flags.BoolVar(&parsed.hasRetirement, "retirement", true, "at the end, destroy ledger 0, and retire it and any dishonest ledger; with -retention-size, prune the archives first")
+	flags.IntVar(&parsed.lotCount, "lots", 48, "concurrent series of orders during the retirement")
+	flags.IntVar(&parsed.destroyedLedgerCount, "destroyed-ledgers", 1, "number of ledgers that are destroyed at once for the retirement")
+	flags.BoolVar(&parsed.interruptsRetirement, "interrupted-retirement", false, "a first run of the retirement times out while a remaining ledger is killed")
 	flags.IntVar(&parsed.peakRate, "peak-rate", 0, "transfers per second of a second background load, which writes no history and lasts until the outages")
 	flags.IntVar(&parsed.peakReceiptCount, "peak-receipts", 100_000, "receipts of that load")
 	flags.IntVar(&parsed.overloadRate, "overload-rate", 0, "after the faults, add this many transfers per second for a few seconds")
@@ -121,11 +126,13 @@ func (o *options) listExpectedRules() []rule {
 	expected := []rule{
 		ruleSingleControl, ruleCompleteLabel, ruleBoundedLabel, ruleFreshRead, ruleAtomicity, ruleProgress, ruleSearch, ruleFinalOutcome, ruleTaint,
 		ruleListing, ruleHistory, ruleFeed, ruleReconcile, ruleNoDispute, ruleOrderTerms, ruleUniqueWarrant, ruleIdempotency, ruleInterface,
+		ruleRegistration, ruleFastOrder, ruleCancellation,
 	}
 	keepsAllHistory := o.network.RetentionSize == 0
 	for optional, isEnabled := range map[rule]bool{
-		ruleIsolation: o.hasOutages, ruleUnverified: o.hasOutages, ruleRetirement: o.hasRetirement && keepsAllHistory, ruleRetention: keepsAllHistory,
-		rulePolicy: o.hasPolicyChanges, ruleOldDisk: o.hasOldDisks, ruleOverload: o.overloadRate > 0, ruleCompaction: o.hasCompaction,
+		ruleIsolation: o.hasOutages, ruleUnverified: o.hasOutages, ruleRetirement: o.hasRetirement, ruleOpenOrder: o.hasRetirement && o.lotCount > 0,
+		ruleRetention: keepsAllHistory,
+		rulePolicy:    o.hasPolicyChanges, ruleOldDisk: o.hasOldDisks, ruleOverload: o.overloadRate > 0, ruleCompaction: o.hasCompaction,
 	} {
 		if isEnabled {
 			expected = append(expected, optional)
@@ -135,7 +142,7 @@ func (o *options) listExpectedRules() []rule {
 }
 
 // runCheck removes the network's directory only if the run passes.
-func runCheck(ctx context.Context, o options) (report, error) {
+func runCheck(ctx context.Context, parentDirectory string, o options) (report, error) {
 	o.background.LedgerCount = o.network.LedgerCount
 	if err := o.background.Validate(); err != nil {
 		return report{}, err
@@ -152,10 +159,13 @@ func runCheck(ctx context.Context, o options) (report, error) {
 	if o.hasOutages && o.background.LedgerCount < minHonestLedgerCount {
 		return report{}, fmt.Errorf("honest ledger count is %d, expected at least %d with -outages", o.background.LedgerCount, minHonestLedgerCount)
 	}
+	if o.hasRetirement && (o.destroyedLedgerCount < 1 || o.destroyedLedgerCount >= o.background.LedgerCount) {
+		return report{}, fmt.Errorf("-destroyed-ledgers is %d, expected 1 to %d", o.destroyedLedgerCount, o.background.LedgerCount-1)
+	}
 	if o.hasDoubleSpend && o.hasPolicyChanges {
 		return report{}, errors.New("-double-spend and -policy-changes exclude each other, because the lie depends on the policy")
 	}
-	directory, err := os.MkdirTemp("", "promisecheck-")
+	directory, err := os.MkdirTemp(parentDirectory, "promisecheck-")
 	if err != nil {
 		return report{}, err
 	}

@@ -9,6 +9,9 @@ import (
 	"github.com/tevora-clearing/tessera/internal/testkit/planted"
 )
 
+// runSemaphore bounds the networks that run at once.
+var runSemaphore = make(chan struct{}, 2)
+
 func TestMain(m *testing.M) {
 	exitIfChildProcess(context.Background())
 	os.Exit(m.Run())
@@ -42,8 +45,10 @@ func requirePassingRun(t *testing.T, arguments ...string) {
 	if testing.Short() {
 		t.Skip("starts replica processes")
 	}
-	t.Setenv("TMPDIR", t.TempDir())
-	result, err := runCheck(t.Context(), parseOptions(append(arguments, flag.Args()...)))
+	t.Parallel()
+	runSemaphore <- struct{}{}
+	defer func() { <-runSemaphore }()
+	result, err := runCheck(t.Context(), t.TempDir(), parseOptions(append(arguments, flag.Args()...)))
 	if err != nil {
 		t.Error(err)
 	}
@@ -68,7 +73,7 @@ func TestPlantedBugs(t *testing.T) {
 	planted.Run(t, []planted.Bug{
 		{
 			Name: "policy_change_keeps_require_confirmed", File: "../../internal/replica/ledger/policy.go",
-			Old: "\tl.putAnnouncement(l.id,", New: "\tpolicy.RequireConfirmed = true\n\tl.putAnnouncement(l.id,",
+			Old: "\tcontext.PutAnnouncement(l.id,", New: "\tpolicy.RequireConfirmed = true\n\tcontext.PutAnnouncement(l.id,",
 			TestArguments: selectPhase("-policy-changes"), ExpectedOutput: "violation of policy",
 		},
 		{
@@ -93,7 +98,13 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: selectPhase("-compaction"), ExpectedOutput: "violation of compaction",
 		},
 		{
-			Name: "retirement_misses_own_exports", File: "../../internal/clients/retirement/reader.go", Old: "a.awaitInputs(&record)", New: "",
+			Name: "retirement_misses_open_exports", File: "../../internal/replica/ledger/issuer/entry.go",
+			Old: "\tr.entries.ReplaceFlags(", New: "\tif phase == entryStranded {\n\t\treturn\n\t}\n\tr.entries.ReplaceFlags(",
+			TestArguments: arguments, ExpectedOutput: "violation of open_order",
+		},
+		{
+			Name: "retirement_misses_resting_receipts", File: "../../internal/replica/ledger/issuer/retirement.go",
+			Old: "retired.Contains(e.state.Controller)", New: "retired.Contains(e.state.Controller) && e.state.Version%2 == 0",
 			TestArguments: outageArguments, ExpectedOutput: "violation of retirement",
 		},
 		{
@@ -111,8 +122,8 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: outageArguments, ExpectedOutput: "violation of isolation",
 		},
 		{
-			Name: "require_confirmed_is_ignored", File: "../../internal/replica/ledger/policy.go",
-			Old: "policy.RequiresConfirmation(source)", New: "policy.ManualEndorsement",
+			Name: "require_confirmed_is_ignored", File: "../../internal/replica/ledger/state/cache.go",
+			Old: "s.Policies[header.Destination].RequiresConfirmation(order.Sources().First())", New: "s.Policies[header.Destination].ManualEndorsement",
 			TestArguments: outageArguments, ExpectedOutput: "violation of order_terms",
 		},
 		{
@@ -120,8 +131,21 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: arguments, ExpectedOutput: "violation of search",
 		},
 		{
-			Name: "timeout_reported_as_refusal", File: "../../client/tracker.go",
-			Old: "finished.outcome.Cause = h.explainDelay(cause)", New: "finished.outcome.Status = Refused",
+			Name: "timeout_reported_as_refusal", File: "../../client/commit.go",
+			Old: "Outcome{Cause: op.cause}", New: "Outcome{Status: Refused}",
+			TestArguments: arguments, ExpectedOutput: "violation of final_outcome",
+		},
+		{
+			Name: "saved_without_registration", File: "../../client/operation.go", Old: "op.Issuers = header.Issuers", New: "_ = header",
+			TestArguments: arguments, ExpectedOutput: "violation of registration",
+		},
+		{
+			Name: "fast_outcome_for_every_caller", File: "../../client/operation.go", Old: "request.Fast && header.Mode", New: "header.Mode",
+			TestArguments: arguments, ExpectedOutput: "violation of fast_order",
+		},
+		{
+			Name: "cancellation_overturns_settlement", File: "../../internal/replica/ledger/destination/messages.go",
+			Old: "\tif r.isUndecided(orderID) {", New: "\tif r.isUndecided(orderID) || cause.Reason == message.ReasonCancelled {",
 			TestArguments: arguments, ExpectedOutput: "violation of final_outcome",
 		},
 		{
@@ -130,7 +154,7 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: arguments, ExpectedOutput: "violation of fresh_read",
 		},
 		{
-			Name: "settlement_drops_input_labels", File: "../../internal/replica/ledger/settlement_plan.go",
+			Name: "settlement_drops_input_labels", File: "../../internal/replica/ledger/destination/settlement.go",
 			Old: "if index > 0 {", New: "if index == 0 { joined.Reset() } else if false {",
 			TestArguments: arguments, ExpectedOutput: "violation of complete_label",
 		},

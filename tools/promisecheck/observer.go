@@ -52,7 +52,7 @@ func (r *recorder) listHoldings(via clientInterface, timeout time.Duration, owne
 	r.recordQuery(call{Kind: callHoldings, Interface: via, Owner: owner.PublicKey}, timeout, query{
 		arguments: []string{"holdings", "--owner", name}, path: "/owners/" + name + "/holdings", pageSize: smallPageSize,
 		callSDK: func(ctx context.Context, recorded *call) error {
-			views, unavailable, err := r.reader.ListHoldings(ctx, owner, label.NewRangeSet(r.ledgerCount))
+			views, unavailable, err := r.reader.ListHoldings(ctx, owner, r.reader.ListLedgers(ctx))
 			for _, view := range views {
 				recorded.Views = append(recorded.Views, *view)
 			}

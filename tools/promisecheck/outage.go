@@ -46,7 +46,12 @@ func (r *recorder) recordOutages(cluster *chaos.Cluster) error {
 			return err
 		}
 	}
-	err := r.runDuringOutage(cluster, chaos.Kill, label.NewSet(killedLedger), func(group *errgroup.Group) {
+	blocked, err := r.createReceiptAlong([]label.LedgerID{killedLedger, sourceLedger})
+	if err != nil {
+		return err
+	}
+	err = r.runDuringOutage(cluster, chaos.Kill, label.NewSet(killedLedger), func(group *errgroup.Group) {
+		group.Go(func() error { return r.cancelBlockedTransfer(blocked) })
 		for _, state := range states {
 			group.Go(func() error { return r.findAndMoveReceipt(state) })
 		}
@@ -92,9 +97,9 @@ func (r *recorder) runDuringOutage(cluster *chaos.Cluster, kind chaos.Kind, ledg
 	return group.Wait()
 }
 
-// createReceiptAlong issues a receipt at the first ledger of route, and moves it through the others in confirmed mode.
+// createReceiptAlong issues a receipt at the first ledger of route, and moves it through the others.
 func (r *recorder) createReceiptAlong(route []label.LedgerID) (receipt.State, error) {
-	state, err := r.saveOrder(r.signIssuance(route[0], rand.Text(), r.owners[0].PublicKey(), outageCallTimeout))
+	state, err := r.saveOrder(r.signIssuance(route[0], recordedKind, rand.Text(), r.owners[0].PublicKey(), outageCallTimeout))
 	for index := 1; index < len(route) && err == nil; index++ {
 		state, err = r.moveReceipt(state, route[index], state.Owner)
 	}
@@ -102,7 +107,7 @@ func (r *recorder) createReceiptAlong(route []label.LedgerID) (receipt.State, er
 }
 
 func (r *recorder) moveReceipt(input receipt.State, destination label.LedgerID, owner receipt.PublicKey) (receipt.State, error) {
-	signed, err := r.signTransfer(input, destination, owner, client.Options{Lifetime: outageCallTimeout, Confirmed: true})
+	signed, err := r.signTransfer(input, destination, owner, client.Options{Lifetime: outageCallTimeout})
 	if err != nil {
 		return receipt.State{}, err
 	}
@@ -118,12 +123,26 @@ func (r *recorder) saveOrder(signed order) (receipt.State, error) {
 	return result.outputStates[0], nil
 }
 
+// cancelBlockedTransfer submits an order that waits for the killed issuer. Its cancellation must not.
+func (r *recorder) cancelBlockedTransfer(state receipt.State) error {
+	signed, err := r.signTransfer(state, destinationLedger, state.Owner, client.Options{Lifetime: outageCallTimeout})
+	if err != nil {
+		return err
+	}
+	r.submitOrder(signed, maxRacingLifetime)
+	attempt := signed
+	attempt.terms.MustSucceed = true
+	r.cancelOrder(attempt, false, outageCallTimeout)
+	r.submitUntilFinal(signed, callTimeout)
+	return nil
+}
+
 // findAndMoveReceipt makes calls that the killed ledger must not block.
 func (r *recorder) findAndMoveReceipt(state receipt.State) error {
 	for _, via := range allInterfaces {
 		r.findReceipt(call{Interface: via, MustSucceed: true}, outageCallTimeout, state.ID)
 	}
-	signed, err := r.signTransfer(state, destinationLedger, state.Owner, client.Options{Lifetime: outageCallTimeout})
+	signed, err := r.signTransfer(state, destinationLedger, state.Owner, client.Options{Lifetime: outageCallTimeout, Fast: state.Backing.Contains(killedLedger)})
 	if err != nil {
 		return err
 	}

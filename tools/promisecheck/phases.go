@@ -53,8 +53,8 @@ func recordCalls(ctx context.Context, cluster *chaos.Cluster, faults []chaos.Fau
 	logStarts, logError := findLogStarts(cluster)
 	facts.logStarts, err = logStarts, errors.Join(err, logError)
 	r.recordFinalState()
-	if o.hasRetirement && facts.keepsAllHistory {
-		err = errors.Join(err, r.recordRetirement(cluster, facts.dishonest.Members()))
+	if o.hasRetirement {
+		err = errors.Join(err, r.recordRetirement(cluster, facts.dishonest.Members(), o))
 	}
 	exits, restartError := cluster.RestartExited()
 	if len(exits) > 0 {
@@ -75,7 +75,7 @@ func (r *recorder) recordUnderLoad(cluster *chaos.Cluster, faults []chaos.Fault,
 	var policyChanges loopGroup
 	defer func() { err = errors.Join(err, burst.stopLoad(), peak.stopLoad(), policyChanges.stopLoops()) }()
 	if o.consumedIDCount > 0 {
-		err = r.consumeIDs(o.consumedIDCount)
+		err = r.consumeIDs(0, o.consumedIDCount)
 	}
 	err = errors.Join(err, peak.waitUntilPrepared(), burst.waitUntilPrepared())
 	if err != nil {

@@ -34,6 +34,9 @@ type query struct {
 	// pageSize is set for a list whose pages are consistent.
 	pageSize       string
 	cursor, ledger string
+	isFast         bool
+	// isPost selects that method for a request without a body.
+	isPost bool
 }
 
 // recordQuery runs q through terms.Interface.
@@ -58,6 +61,9 @@ func (r *recorder) recordQuery(terms call, timeout time.Duration, q query) call 
 
 func (r *recorder) runCommand(ctx context.Context, recorded *call, timeout time.Duration, q query) error {
 	arguments := slices.Concat(q.arguments, []string{"--timeout", timeout.String()})
+	if q.isFast {
+		arguments = append(arguments, "--fast")
+	}
 	if q.body != nil {
 		file, err := os.CreateTemp(r.profileDirectory, "order-*.json")
 		if err != nil {
@@ -103,8 +109,14 @@ func (r *recorder) callGateway(ctx context.Context, recorded *call, timeout time
 	if recorded.MustSucceed {
 		selected = r.gateways[1] // startObservers crashes the other one.
 	}
+	if q.isPost {
+		q.body = []byte{}
+	}
 	for {
 		parameters := url.Values{"timeout": {timeout.String()}, "cursor": {q.cursor}, "limit": {q.pageSize}, "ledger": {q.ledger}}
+		if q.isFast {
+			parameters.Set("fast", "true")
+		}
 		maps.DeleteFunc(parameters, func(_ string, values []string) bool { return values[0] == "" })
 		status, content, err := selected.sendRequest(ctx, q.path+"?"+parameters.Encode(), q.body, recorded.IdempotencyKey)
 		recorded.Code = status

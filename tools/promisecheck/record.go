@@ -21,6 +21,7 @@ type callKind string
 const (
 	callSubmit    callKind = "submit"
 	callStatus    callKind = "status" // by order ID alone, as 'order status' asks
+	callCancel    callKind = "cancel" // its result is the outcome of the order
 	callKeyReuse  callKind = "key_reuse"
 	callRead      callKind = "read"
 	callClaims    callKind = "claims"  // a read with only the controller's claim of the taint
@@ -60,6 +61,8 @@ type call struct {
 	HasOneRunningLedger bool      `json:",omitzero"`
 	// MustSucceed reports that the call depends on no ledger or gateway that has a fault.
 	MustSucceed bool `json:",omitzero"`
+	// MustFail reports that a retirement needs a ledger that is down.
+	MustFail bool `json:",omitzero"`
 	// OldDiskCount is the number of replicas of Ledger that were started on old disks before the call.
 	OldDiskCount int `json:",omitzero"`
 	// Ledger is the one that was read, an order's destination, or the subject of an exposure.
@@ -72,11 +75,14 @@ type call struct {
 	Owner        receipt.PublicKey `json:",omitzero"`
 	IsRedemption bool              `json:",omitzero"`
 	// IsSwap reports that the two inputs exchange their owners. Owner then does not apply.
-	IsSwap          bool      `json:",omitzero"`
-	IsConfirmedMode bool      `json:",omitzero"`
-	AllowsTainted   bool      `json:",omitzero"`
-	Trusted         label.Set `json:",omitzero"`
-	Warrant         string    `json:",omitzero"`
+	IsSwap bool `json:",omitzero"`
+	// IsFastMode is the mode of the signed header, and AsksFast the choice of this caller.
+	IsFastMode, AsksFast bool `json:",omitzero"`
+	// IsLotTrade marks the calls about the orders that run during the retirement.
+	IsLotTrade    bool      `json:",omitzero"`
+	AllowsTainted bool      `json:",omitzero"`
+	Trusted       label.Set `json:",omitzero"`
+	Warrant       string    `json:",omitzero"`
 	// Policy is the one that was set or read.
 	Policy message.Policy `json:",omitzero"`
 	// FeedIndex identifies the reader of a feed. Each reader starts at the first block.
@@ -94,14 +100,18 @@ type call struct {
 	Incidents   []incident            `json:",omitempty"`
 	Unavailable label.Set             `json:",omitzero"`
 	HasMore     bool                  `json:",omitzero"`
+	DependsOn   label.Set             `json:",omitzero"`
+	// RegisteredBy has the issuers whose certificates a saved order has. Only the SDK reports them.
+	RegisteredBy label.Set `json:",omitzero"`
 	// Height is that of the block that saved the order. Only the SDK reports it.
 	Height uint64 `json:",omitzero"`
 	// IsShed reports that the only submission of an order failed with client.ErrOverloaded.
 	IsShed bool `json:",omitzero"`
 	// IsPruned reports that an archive did not cover the call.
-	IsPruned          bool `json:",omitzero"`
-	IsDuplicate       bool `json:",omitzero"`
-	IsTaintUnverified bool `json:",omitzero"`
+	IsPruned             bool `json:",omitzero"`
+	IsDestinationRetired bool `json:",omitzero"`
+	IsDuplicate          bool `json:",omitzero"`
+	IsTaintUnverified    bool `json:",omitzero"`
 	// IsInvalidAnswer reports a malformed response, or the client's claim that a ledger broke the protocol.
 	IsInvalidAnswer bool
 	// IsMalformed means that the client has passed such an answer on instead of refusing it.
@@ -153,6 +163,26 @@ func (c *call) isComplete() bool {
 	return c.Error == "" && c.Unavailable.IsEmpty() && !c.IsPruned && !c.HasMore
 }
 
+// hasOutcome reports whether Status is that of the request OrderID.
+func (c *call) hasOutcome() bool {
+	return c.Kind == callSubmit || c.Kind == callStatus || c.Kind == callCancel
+}
+
+func (c *call) listIssuers() (issuers label.Set) {
+	for _, input := range c.Inputs {
+		issuers = issuers.Union(input.Backing.Issuers())
+	}
+	return issuers
+}
+
+// getNewOwner returns the owner to whom the order gives its input at index.
+func (c *call) getNewOwner(index int) receipt.PublicKey {
+	if c.IsSwap {
+		return c.Inputs[(index+1)%2].Owner
+	}
+	return c.Owner
+}
+
 func (c *call) formatName() string {
 	return fmt.Sprint(c.Kind, " via ", cmp.Or(c.Interface, "sdk"))
 }
@@ -172,10 +202,16 @@ func printCallCounts(calls []call) {
 	counts := map[string]int{}
 	for _, recorded := range calls {
 		name := recorded.formatName()
-		if recorded.Kind == callSubmit || recorded.Kind == callStatus || recorded.Kind == callEndorse || recorded.Kind == callSetPolicy {
+		if recorded.hasOutcome() || recorded.Kind == callEndorse || recorded.Kind == callSetPolicy {
 			name += " " + recorded.Status.String()
 		}
 		switch {
+		case recorded.IsDestinationRetired:
+			name += " (destination retired)"
+		case !recorded.DependsOn.IsEmpty():
+			name += " (fast)"
+		case recorded.Reason == message.ReasonCancelled.String():
+			name += " (cancelled)"
 		case recorded.IsShed:
 			name += " (shed)"
 		case recorded.IsPruned:

@@ -34,6 +34,15 @@ type order struct {
 	body []byte
 }
 
+// withoutFast returns the order for a caller that waits for the issuer, whatever the order's mode.
+func (o order) withoutFast() order {
+	if o.terms.AsksFast {
+		o.request = new(*o.request)
+		o.request.Fast, o.terms.AsksFast = false, false
+	}
+	return o
+}
+
 // recorder makes client calls and records them. It is safe for concurrent use.
 type recorder struct {
 	ctx    context.Context
@@ -150,8 +159,12 @@ func (r *recorder) recordCall(recorded call, timeout time.Duration, invoke func(
 
 func (c *call) setOutcome(outcome client.Outcome, err error) error {
 	c.Status, c.Reason, c.Views = outcome.Status, outcome.Reason.String(), outcome.Receipts
+	c.DependsOn, c.IsDestinationRetired = outcome.DependsOn, outcome.IsDestinationRetired
 	if outcome.Status == client.Saved {
 		c.Height = outcome.Proof().Certified.Header.Height
+	}
+	for _, registration := range outcome.ListRegistrationProofs() {
+		c.RegisteredBy.Add(registration.Certified.Header.Ledger)
 	}
 	return err
 }
@@ -168,7 +181,7 @@ func (r *recorder) submitOrder(signed order, timeout time.Duration) call {
 		terms.Interface = drawWeightedInterface()
 	}
 	return r.recordQuery(terms, timeout, query{
-		arguments: []string{"order", "submit"}, path: "/orders/submit", body: file,
+		arguments: []string{"order", "submit"}, path: "/orders/submit", body: file, isFast: terms.AsksFast,
 		callSDK: func(ctx context.Context, recorded *call) error {
 			return recorded.setOutcome(r.writer.Submit(ctx, signed.request))
 		},
@@ -179,8 +192,11 @@ func (r *recorder) requestStatus(via clientInterface, signed order, timeout time
 	terms, id := signed.terms, signed.terms.OrderID
 	terms.Kind, terms.Interface = callStatus, via
 	return r.recordQuery(terms, timeout, query{
-		arguments: []string{"order", "status", id.String()}, path: "/orders/" + id.String(),
+		arguments: []string{"order", "status", id.String()}, path: "/orders/" + id.String(), isFast: terms.AsksFast,
 		callSDK: func(ctx context.Context, recorded *call) error {
+			if terms.AsksFast {
+				return recorded.setOutcome(r.reader.GetFastOutcome(ctx, id))
+			}
 			return recorded.setOutcome(r.reader.GetOutcome(ctx, id))
 		},
 	})

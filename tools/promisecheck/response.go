@@ -16,12 +16,14 @@ import (
 // the gateway. It does not reuse their types, so a renamed field fails the check.
 type response struct {
 	receiptJSON
-	Error    *struct{ Code, Message string }
-	Outcome  string
-	OrderID  receipt.OrderID `json:"order_id"`
-	Reason   string
-	Receipts []receiptJSON
-	Events   []struct {
+	Error                *struct{ Code, Message string }
+	Outcome              string
+	OrderID              receipt.OrderID `json:"order_id"`
+	Reason               string
+	DependsOn            label.Set `json:"depends_on"`
+	IsDestinationRetired bool      `json:"destination_retired"`
+	Receipts             []receiptJSON
+	Events               []struct {
 		Type             string
 		Ledger           label.LedgerID
 		Receipts         []receiptJSON
@@ -103,6 +105,7 @@ func decodeResponse(content []byte, recorded *call) error {
 	}
 	if decoded.Outcome != "" {
 		recorded.OrderID, recorded.Status = decoded.OrderID, outcomeNames[decoded.Outcome]
+		recorded.DependsOn, recorded.IsDestinationRetired = decoded.DependsOn, decoded.IsDestinationRetired
 	}
 	if recorded.Status == client.Refused {
 		recorded.Reason, _, _ = strings.Cut(decoded.Reason, ":")

@@ -18,19 +18,20 @@ func (r *recorder) signOrder(request *client.Request, terms call) order {
 		}
 	}
 	request.AllowUnavailable = true // The promises also cover exports to a ledger that is down.
-	terms.OrderID = request.ID
+	terms.OrderID, terms.AsksFast = request.ID, request.Fast
+	terms.IsFastMode = request.Kind == message.RequestOrder && request.Order.Header.Mode == receipt.ModeFast
 	return order{request: request, terms: terms}
 }
 
-func (r *recorder) signIssuance(issuer label.LedgerID, warrantNumber string, owner receipt.PublicKey, lifetime time.Duration) order {
-	warrant := message.Warrant{Number: warrantNumber, Kind: recordedKind, Quantity: 25 * receipt.Tonne, Owner: owner}
+func (r *recorder) signIssuance(issuer label.LedgerID, kind, warrantNumber string, owner receipt.PublicKey, lifetime time.Duration) order {
+	warrant := message.Warrant{Number: warrantNumber, Kind: kind, Quantity: 25 * receipt.Tonne, Owner: owner}
 	request := r.writer.BuildIssue(issuer, []message.Warrant{warrant}, client.Options{Reference: rand.Text(), Lifetime: lifetime})
 	request.SignAsOperator(r.operators[issuer])
 	return order{request: request, terms: call{Ledger: issuer, OrderID: request.ID, Owner: owner, Warrant: warrantNumber}}
 }
 
 func (r *recorder) signTransfer(input receipt.State, destination label.LedgerID, owner receipt.PublicKey, options client.Options) (order, error) {
-	terms := call{Ledger: destination, Owner: owner, Inputs: []receipt.State{input}, IsConfirmedMode: options.Confirmed, AllowsTainted: options.AllowTainted}
+	terms := call{Ledger: destination, Owner: owner, Inputs: []receipt.State{input}, AllowsTainted: options.AllowTainted}
 	request, err := r.writer.BuildTransfer(terms.Inputs, destination, owner, options)
 	if err != nil {
 		return order{}, err

@@ -29,6 +29,8 @@ const (
 type worker struct {
 	*recorder
 	random *rand.Rand
+	// It trades at the ledgers below usedLedgerCount.
+	usedLedgerCount int
 	// states may be stale, which only causes refusals.
 	states []receipt.State
 }
@@ -58,7 +60,7 @@ func (l *loopGroup) stopLoops() error {
 
 func (r *recorder) startWorkers(loops *loopGroup, workerCount int, seed uint64) {
 	for index := range workerCount {
-		w := &worker{recorder: r, random: rand.New(rand.NewPCG(seed, uint64(index)))}
+		w := &worker{recorder: r, random: rand.New(rand.NewPCG(seed, uint64(index))), usedLedgerCount: r.ledgerCount}
 		loops.startLoop(maxStepDelay, w.runStep)
 	}
 }
@@ -78,7 +80,7 @@ func (w *worker) runStep() error {
 	return w.tradeReceipts()
 }
 
-func (w *worker) drawLedger() label.LedgerID { return label.LedgerID(w.random.IntN(w.ledgerCount)) }
+func (w *worker) drawLedger() label.LedgerID { return label.LedgerID(w.random.IntN(w.usedLedgerCount)) }
 func (w *worker) drawOwner() receipt.PublicKey {
 	return w.owners[w.random.IntN(ownerCount)].PublicKey()
 }
@@ -100,7 +102,7 @@ func (w *worker) issueReceipt() {
 	var results [2]call
 	var group sync.WaitGroup
 	for index := range results {
-		signed := w.signIssuance(issuer, warrantNumber, owner, w.drawLifetime())
+		signed := w.signIssuance(issuer, recordedKind, warrantNumber, owner, w.drawLifetime())
 		group.Go(func() { results[index] = w.submitUntilFinal(signed, callTimeout) })
 	}
 	group.Wait()
@@ -111,9 +113,10 @@ func (w *worker) issueReceipt() {
 
 // transferRepeatedly moves one receipt without a delay, so that it makes several hops during one listing or search.
 func (w *worker) transferRepeatedly() error {
-	state := w.states[0]
+	state, options := w.states[0], client.Options{Lifetime: maxLifetime, AllowTainted: true}
 	for range repeatedTransferCount {
-		signed, err := w.signTransfer(state, w.drawLedger(), w.drawOwner(), client.Options{Lifetime: maxLifetime, AllowTainted: true})
+		options.Fast = w.random.IntN(4) > 0
+		signed, err := w.signTransfer(state, w.drawLedger(), w.drawOwner(), options)
 		if err != nil {
 			return err
 		}
@@ -132,12 +135,12 @@ func (w *worker) drawOrder() (_ order, err error) {
 	first := w.states[0]
 	terms := call{Ledger: w.drawLedger(), Owner: w.drawOwner(), Inputs: []receipt.State{first}}
 	options := client.Options{
-		Reference: cryptorand.Text(), Lifetime: w.drawLifetime(), Confirmed: w.random.IntN(4) == 0, AllowTainted: w.random.IntN(2) == 0,
+		Reference: cryptorand.Text(), Lifetime: w.drawLifetime(), Fast: w.random.IntN(2) == 0, AllowTainted: w.random.IntN(2) == 0,
 	}
 	if w.random.IntN(8) == 0 {
 		options.Trusted = label.NewRangeSet(w.ledgerCount).Subtract(label.NewSet(w.drawLedger()))
 	}
-	terms.IsConfirmedMode, terms.AllowsTainted, terms.Trusted = options.Confirmed, options.AllowTainted, options.Trusted
+	terms.AllowsTainted, terms.Trusted = options.AllowTainted, options.Trusted
 	var request *client.Request
 	switch choice, canSplit := w.random.IntN(12), len(w.states) < maxWorkerReceipts; {
 	case choice == 0 && first.Backing.Issuers() == label.NewSet(first.Controller):
@@ -150,15 +153,15 @@ func (w *worker) drawOrder() (_ order, err error) {
 	case choice == 2 && canSplit:
 		terms.Ledger, terms.Owner = first.Controller, first.Owner
 		request, err = w.writer.BuildSplitByIssuer(first, options)
-	case choice == 3:
-		terms.Inputs = slices.Clone(w.states[:2+w.random.IntN(2)])
+	case choice == 3 && len(w.states) > 1:
+		terms.Inputs = w.drawInputs()
 		request, err = w.writer.BuildMerge(terms.Inputs, terms.Ledger, terms.Owner, options)
-	case choice == 6 && first.Owner != w.states[1].Owner:
+	case choice == 6 && len(w.states) > 1 && first.Owner != w.states[1].Owner:
 		terms.Inputs, terms.IsSwap = slices.Clone(w.states[:2]), true
 		items := []receipt.Item{receipt.NewTransfer(&first, w.states[1].Owner), receipt.NewTransfer(&w.states[1], first.Owner)}
 		request, err = w.writer.BuildOrder(items, terms.Inputs, terms.Ledger, options)
 	case choice <= 5:
-		terms.Inputs = slices.Clone(w.states[:2+w.random.IntN(2)])
+		terms.Inputs = w.drawInputs()
 		fallthrough
 	default:
 		request, err = w.writer.BuildTransfer(terms.Inputs, terms.Ledger, terms.Owner, options)
@@ -169,7 +172,11 @@ func (w *worker) drawOrder() (_ order, err error) {
 	return w.signOrder(request, terms), nil
 }
 
-// tradeReceipts submits one order, or two that conflict, and reads their inputs meanwhile.
+func (w *worker) drawInputs() []receipt.State {
+	return slices.Clone(w.states[:min(len(w.states), 2+w.random.IntN(2))])
+}
+
+// tradeReceipts submits one order, or two that conflict. Meanwhile it reads their inputs, and cancels some.
 func (w *worker) tradeReceipts() error {
 	results := make([]call, 1+w.random.IntN(4)/3)
 	var group sync.WaitGroup
@@ -180,6 +187,7 @@ func (w *worker) tradeReceipts() error {
 			return err
 		}
 		first, firstTimeout, readDelay := w.states[0], w.drawLifetime(), w.drawDuration(maxRacingLifetime/2)
+		w.maybeCancelOrder(&group, signed)
 		group.Go(func() {
 			results[index] = w.submitUntilFinal(signed, firstTimeout)
 			ids := []receipt.ID{first.ID}
@@ -195,7 +203,7 @@ func (w *worker) tradeReceipts() error {
 			case 0:
 				w.findReceipt(call{Interface: drawWeightedInterface()}, callTimeout, first.ID)
 			case 1:
-				w.requestStatus(drawWeightedInterface(), signed, callTimeout)
+				w.requestStatus(drawWeightedInterface(), signed.withoutFast(), callTimeout)
 			case 2:
 				w.endorseReceipt(signed.terms.Ledger, first.ID)
 			case 3:
