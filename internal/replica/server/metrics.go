@@ -133,7 +133,8 @@ func (w metricWriter) writeFlag(name, help string, isSet bool) {
 // writeFields writes each numeric field of a struct, with its name in snake
 // case as the label "kind".
 func (w metricWriter) writeFields(name, help string, valueType prometheus.ValueType, fields any) {
-	for field, value := range reflect.ValueOf(fields).Fields() {
+	for _, field := range reflect.VisibleFields(reflect.TypeOf(fields)) {
+		value := reflect.ValueOf(fields).FieldByIndex(field.Index)
 		if floatType := reflect.TypeFor[float64](); value.CanConvert(floatType) {
 			kind := strings.ToLower(wordBoundary.ReplaceAllString(field.Name, "${1}_${2}"))
 			w.write(name, help, valueType, value.Convert(floatType).Float(), prometheus.Labels{"kind": kind})
