@@ -54,7 +54,7 @@ func (w *worker) startTasks(tasks []*task) {
 	}
 	for _, signed := range w.attempts {
 		w.sendReadProbes(signed.task, maxProbeDelay*time.Duration(signed.request.ID[31])/255)
-		signed.task.recordSubmission(&signed.request.ID)
+		signed.task.recordSubmission(signed.request)
 		w.submitRequest(signed.request, signed.task.onOutcome)
 	}
 }

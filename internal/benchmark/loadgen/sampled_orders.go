@@ -1,10 +1,9 @@
 package loadgen
 
 import (
-	"slices"
-
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/replica/tracing"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -13,8 +12,9 @@ const maxSampledOrders = 1 << 21
 
 // SampledOrder is the client's view of a saved, timed cross-ledger transfer that the replicas trace.
 type SampledOrder struct {
-	Key     tracing.OrderKey `json:"key"`
-	Issuers []int            `json:"issuers"`
+	Key tracing.OrderKey `json:"key"`
+	// Issuers are the ledgers whose registration the client awaited.
+	Issuers []int `json:"issuers"`
 	// The latency runs from Ready to Finished. Submitted is that of the last attempt.
 	Ready     receipt.Timestamp `json:"ready"`
 	Submitted receipt.Timestamp `json:"submitted"`
@@ -29,10 +29,16 @@ func (r *runner) maybeForceSample(request *client.Request) {
 	}
 }
 
-func (t *task) recordSubmission(id *receipt.OrderID) {
+func (t *task) recordSubmission(request *client.Request) {
 	t.sampledOrder = nil
-	if tracing.IsSampled(id) {
-		t.sampledOrder = &SampledOrder{Key: tracing.ComputeOrderKey(id), Submitted: readClock()}
+	if !tracing.IsSampled(&request.ID) {
+		return
+	}
+	t.sampledOrder = &SampledOrder{Key: tracing.ComputeOrderKey(&request.ID), Submitted: readClock()}
+	if request.Kind == message.RequestOrder && !request.Fast {
+		for issuer := range request.Order.Header.Issuers.All() {
+			t.sampledOrder.Issuers = append(t.sampledOrder.Issuers, int(issuer))
+		}
 	}
 }
 
@@ -44,12 +50,5 @@ func (t *task) finishSampledOrder(measured *sample) *SampledOrder {
 	}
 	order.Finished = readClock()
 	order.Ready = min(order.Finished.Add(-measured.latency), order.Submitted)
-	for index := range t.inputs {
-		for _, share := range t.inputs[index].state.Backing {
-			order.Issuers = append(order.Issuers, int(share.Issuer))
-		}
-	}
-	slices.Sort(order.Issuers)
-	order.Issuers = slices.Compact(order.Issuers)
 	return order
 }

@@ -144,14 +144,15 @@ func findLastInput(inputs []ledgerRecord, block blockKey) (last *ledgerRecord) {
 }
 
 // findRegistration returns the last input that brought the settlement to an issuer before the client had its outcome, or nil.
+// It compares the proposal's time, because a follower can commit and push the outcome before the leader commits.
 func (x *recordIndex) findRegistration(order *loadgen.SampledOrder, settlement blockKey) (last *ledgerRecord) {
 	inputs, settledBlockTime, lastCommit := x.inputs[order.Key], x.blocks[settlement].BlockTime, receipt.Timestamp(0)
 	for index := range inputs {
 		input := &inputs[index]
 		isSettle := input.Kind == tracing.KindMessage && input.Peer == settlement.ledger && input.BlockTime == settledBlockTime
-		commit := x.blocks[blockKey{input.ledger, input.Height}].Time
-		if isSettle && slices.Contains(order.Issuers, int(input.ledger)) && commit > lastCommit && commit <= order.Finished {
-			last, lastCommit = input, commit
+		block := x.blocks[blockKey{input.ledger, input.Height}]
+		if isSettle && slices.Contains(order.Issuers, int(input.ledger)) && block.Time > lastCommit && block.BlockTime <= order.Finished {
+			last, lastCommit = input, block.Time
 		}
 	}
 	return last
@@ -171,7 +172,7 @@ func (x *recordIndex) buildPath(order *loadgen.SampledOrder) *path {
 		input = findLastInput(inputs, block)
 	}
 	result := &path{order: order, start: order.Finished}
-	result.prependSpan(phase{stage: stageOutcome}, block.ledger, block.ledger, x.blocks[block].Time)
+	result.prependSpan(phase{stage: stageOutcome}, block.ledger, block.ledger, min(x.blocks[block].Time, order.Finished))
 	// Each input is used at most once, unless the records are inconsistent.
 	for range inputs {
 		if input == nil {

@@ -103,6 +103,17 @@ func TestPhasesFollowTheCriticalPath(t *testing.T) {
 	}
 }
 
+func TestOutcomeFromAFollowerPrecedesTheLeadersCommit(t *testing.T) {
+	run := newTestRun()
+	run.addSale(1000, 0)
+	run.generator.SampledOrders[0].Finished = convertTime(1085)
+	rows := run.buildReport(t).Phases
+	block, outcome := rows[len(rows)-2], rows[len(rows)-1]
+	if actual, expected := fmt.Sprint(block.Name, " ", block.P50, ", ", outcome.P50), "register block 8, 0"; actual != expected {
+		t.Errorf("the last phases are %q, expected %q", actual, expected)
+	}
+}
+
 func TestTailNamesItsPhaseLedgerAndTime(t *testing.T) {
 	run := newTestRun()
 	for second := range 100 {
