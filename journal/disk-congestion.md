@@ -80,3 +80,32 @@ one. The next step is the longer snapshot interval behind a replicated version.
 
 A read waits for the commit of the replica's last vote, and so for a quorum's syncs. While the disk is slow even for the log
 alone, reads miss 50 ms. Not tried: compressing the log, which would save 40% of its bytes but precede every vote.
+
+## Rules version 4: a longer pause did not help
+
+With the new commit protocol, a normal second at the peak has a p99 of 235 to 270 ms. Almost every run also has one slow period of about 7 s, in which a write takes 2 to 3 ms
+instead of 0.3, and the disk takes about 290 MiB/s. That period alone decides the run's p99. An instrumented build counted these writes:
+
+| Log | Archive | Checkpoints | Archive index | Syncs of the log | Syncs of the high-water mark |
+|---|---|---|---|---|---|
+| 172 MB/s | 66 MB/s | 32 MB/s | 12 MB/s | 2,900/s | 2,900/s |
+
+Of the log's 156 MB/s of payload, requests are 30, messages 73, and the proofs of 77,000 deliveries per second about 53.
+
+We guessed that the pauses were too short. At a mean sync of 8 ms, a replica pauses for 30 ms after each sync, and its next sync is 55 ms later. The trial paused for 1 s whenever
+the mean delay of the last eight syncs exceeded 4 ms. It also halved the SDK's linger. Three alternating runs at full size:
+
+| | Unchanged | Trial |
+|---|---|---|
+| p99, ms | 303; 496; 483 | 786; 348; 549 |
+| p50, ms | 154; 156; 162 | 186; 160; 164 |
+| The worst 2 s: start, s | 22; 0; 8 | 4; 24; 2 |
+| The worst 2 s: mean sync, ms | 6.1; 9.1; 8.3 | 7.9; 5.1; 6.7 |
+| The worst 2 s: written MiB/s | 283; 314; 309 | 313; 266; 269 |
+| Mean transit to the source, ms | 14; 15; 17 | 19; 14; 15 |
+
+The guess was wrong, and we kept neither change. The trial wrote less in two of its worst periods, but its syncs still took 5 to 7 ms, so background writes are not most of the queue. The linger is not what
+makes the transit to the source long either: that is the leader, which leaves small frames unread until its next block. In four of the six runs the worst period was within 10 s of the issuance of the 20 million receipts.
+
+Each vote waits for two syncs in sequence, the log's and then [the mark's](b088-erased-last-sync.md), and a sale passes four blocks. They cannot run at once: a mark that is ahead of the log
+after a power loss would look like an old disk on all four replicas. What is left is to make fewer syncs, and to let the next block proceed during them.
