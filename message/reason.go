@@ -71,7 +71,7 @@ var reasonTexts = [reasonCount]struct{ name, description string }{
 	ReasonIssuerUnresponsive:      {"issuer_unresponsive", "the order needs the confirmation of an issuer that has stopped acknowledging its channel"},
 	ReasonChallengeOpen:           {"challenge_open", "the auditor has another open challenge against that ledger"},
 	ReasonCancelled:               {"cancelled", "a signer of the order or the authority has cancelled it"},
-	ReasonIssuerDeclined:          {"issuer_declined", "an input lacks a valid signature, or differs from the registry of its issuer"},
+	ReasonIssuerDeclined:          {"issuer_declined", "an input lacks a valid signature or differs from the registry of its issuer, or that issuer's clock is far behind"},
 	ReasonSourceUnresponsive:      {"source_unresponsive", "the order needs the inputs of a source that has stopped acknowledging its channel"},
 	ReasonEarlierRelease:          {"earlier_release", "the order was signed for an earlier release; enter it again as a new order"},
 }

@@ -38,6 +38,9 @@ func (r *Rules) HandleStatement(statement *block.Message) {
 		r.discardPreparedSettle(&statement.OrderID)
 	}
 	cause := block.Refusal{Issuer: r.ID}
+	if r.mustDeclineDeadline(statement) {
+		cause.Reason = message.ReasonIssuerDeclined
+	}
 	for sources := range slices.Chunk(prepareSteps(statement)) {
 		switch {
 		case !r.selectStep(statement, sources):
@@ -65,6 +68,11 @@ func (r *Rules) HandleStatement(statement *block.Message) {
 		r.SendDecline(&statement.OrderID, &statement.Order, cause)
 	}
 	r.retryReadySteps()
+}
+
+// mustDeclineDeadline is true for a default order's Export if this issuer's clock is so far behind that no later query would find its Registered.
+func (r *Rules) mustDeclineDeadline(statement *block.Message) bool {
+	return statement.Kind == message.KindExport && statement.Order.Header.Mode != receipt.ModeFast && r.IsBeyondHorizon(statement.OrderID.Deadline())
 }
 
 // HandleRelayedStatement applies those steps of a proven statement that can apply, as their author's.

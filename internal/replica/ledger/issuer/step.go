@@ -142,7 +142,7 @@ func (s *step) addSourceStep(source *transition.Step, header *receipt.OrderHeade
 func (r *Rules) completeExportStep(export *block.Message, source *transition.Step) {
 	s, input, item := &r.step, &source.States[0], source.Item
 	s.exported, s.isMerged = input.AppendTo(s.exported), item.Type == receipt.Merge
-	s.isDeclined = !block.AcceptsTerms(item, &item.Inputs[source.Position.Index], input)
+	s.isDeclined = !block.AcceptsTerms(item, &item.Inputs[source.Position.Index], input) || r.mustDeclineDeadline(export)
 	if s.isMerged {
 		share := input.SelectShare(r.ID)
 		share.ID, share.Version, share.Terms = receipt.DeriveID(export.OrderID, receipt.Position{Item: source.Position.Item}), 0, nil
