@@ -158,7 +158,10 @@ func (w *world) reportOutcomes() {
 		w.coverage["result."+resultNames[ended.result]]++
 		switch ended.result {
 		case tracking.Saved:
-			w.requireNoError(w.outcomes.RecordSaved(ended.ID, ended.listDependencies(), w.dishonest.Union(w.retired)))
+			w.outcomes.RecordSaved(ended.ID, ended.listDependencies())
+			if !w.outcomes.IsPersisted(ended.ID) && !w.dishonest.Union(w.retired).Contains(ended.Destination) {
+				w.requireNoError(soundness.SavedOnlyIfPersisted.Errorf("order %x is SAVED before its destination has settled it", ended.ID[8:12]))
+			}
 		case tracking.Refused, tracking.Expired:
 			w.outcomes.RecordRefused(ended.ID, ended.refusedBy)
 		case tracking.Abandoned:

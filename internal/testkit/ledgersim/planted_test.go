@@ -18,7 +18,7 @@ const (
 	clientRules    = "../../clients/tracking/commit.go"
 )
 
-// modelBugs are the faults of experiments/commit-model, except the nine that concern only its -issuer-decides.
+// modelBugs are the faults of experiments/commit-model, except one in scriptedBugs and the nine that concern only its -issuer-decides.
 var modelBugs = []plantedBug{
 	{"saved_on_reservations", soundness.SavedIsFinal, clientRules, "case missing.IsEmpty():", "case missing.IsEmpty() || progress.IsSettled:"},
 	{"saved_without_destination", soundness.SavedOnlyIfPersisted, clientRules, "&& !progress.IsSettled:", "&& !progress.IsSettled && progress.Registered.IsEmpty():"},
@@ -41,7 +41,6 @@ var modelBugs = []plantedBug{
 	{"source_exports_unconfirmed", soundness.NoMetalLost + "|" + soundness.CleanLabelIsGenuine, rulesDirectory + "source/export.go", "!cause.IsSet() && !confirmingIssuers.IsEmpty()", "false"},
 	{"slot_ignores_issuers", soundness.IndependentReceiptsMove, rulesDirectory + "destination/slots.go", "return primary.variant != variant", "return false"},
 	{"issuer_ignores_signature", soundness.ConditionsEnforced, rulesDirectory + "prepare_batch.go", "if step.Err != nil || !step.States[0].Backing.Contains(p.id) {", "if step != nil {"},
-	{"settle_overrides_veto", soundness.ConditionsEnforced, rulesDirectory + "issuer/reservation.go", "input.phase != inputReserved", "input.phase == inputReturning"},
 	{"arrival_replaces_confirmed_record", soundness.ControllerIsFinal, rulesDirectory + "destination/slots.go", "contents.status == message.StatusActive || ", ""},
 	{"label_keeps_duplicates", "label entry .* is out of order", "../../../label/label.go", "index == len(l.Entries) || l.Entries[index].Ledger != ledger {\n\t\tl.Entries = append", "true {\n\t\tl.Entries = append"},
 	{"decider_sends_no_forget", soundness.RecordsReleased, rulesDirectory + "destination/pruning.go", "r.forgotten.AddOrder(r.Context, issuers, orderID)", ""},
@@ -58,8 +57,9 @@ var ruleBugs = []plantedBug{
 	{"anything_is_reclaimed", soundness.OneController, rulesDirectory + "issuer/retirement.go", " || !r.entry.isStranded(r.Retired) {", " {"},
 }
 
-// scriptedBugs need the schedules of budget_test.go.
+// scriptedBugs need the schedules of scripted_test.go. The first is one of the model.
 var scriptedBugs = []plantedBug{
+	{"settle_overrides_veto", soundness.ConditionsEnforced, rulesDirectory + "issuer/statements.go", " || r.step.outline.mode != receipt.ModeFast", ""},
 	{"sealed_overtakes_recovered", soundness.SavedIsFinal, rulesDirectory + "seal.go", "if !l.issuer.NeedsResolution() {", "if true {"},
 	{"any_return_is_deferred", soundness.NoMetalLost, rulesDirectory + "source/outcome.go",
 		"case r.findReturnedExport(returned) == nil:", "case r.findOpenExport(&returned.OrderID, returned.Author) == nil:"},

@@ -153,7 +153,7 @@ func (c *Call) recordResult(ledger label.LedgerID) {
 			dependsOn = dependsOn.Union(c.decision.Receipts[index].Label.Ledgers())
 		}
 		s.Coverage.CountIf("client.SavedFast", c.isFast)
-		s.requireNoError(s.outcomes.RecordSaved(c.ID, dependsOn, s.Dishonest.Union(s.retired)))
+		s.outcomes.RecordSaved(c.ID, dependsOn)
 	case tracking.Refused, tracking.Expired, tracking.Shed:
 		s.outcomes.RecordRefused(c.ID, label.NewSet(ledger))
 	case tracking.Abandoned:

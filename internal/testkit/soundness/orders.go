@@ -233,16 +233,10 @@ func (c *OrderChecker) addHolding(issuer label.LedgerID, state *receipt.State, s
 }
 
 // RecordSaved records that a client has reported SAVED, with dependsOn for a fast order.
-// untrusted holds the ledgers that are dishonest or retired now.
-func (c *OrderChecker) RecordSaved(id receipt.OrderID, dependsOn, untrusted label.Set) error {
-	record := c.byID[id]
-	if !record.isSaved || dependsOn.IsEmpty() {
+func (c *OrderChecker) RecordSaved(id receipt.OrderID, dependsOn label.Set) {
+	if record := c.byID[id]; !record.isSaved || dependsOn.IsEmpty() {
 		record.isSaved, record.dependsOn = true, dependsOn
 	}
-	if !record.isPersisted && !untrusted.Contains(record.getDestination()) {
-		return SavedOnlyIfPersisted.Errorf("%v is SAVED", record)
-	}
-	return nil
 }
 
 // RecordRefused records that a client has reported REFUSED on the word of ledgers: the destination or the only source.
@@ -272,6 +266,9 @@ func (r *orderRecord) checkOutcome(dishonest, retired label.Set) error {
 	issuers := r.issuers.Subtract(untrusted)
 	registeredBy := r.registeredBy.Intersect(issuers)
 	isPersisted := r.isPersisted && !retired.Contains(destination)
+	if r.isSaved && !r.isPersisted && !untrusted.Contains(destination) {
+		return SavedOnlyIfPersisted.Errorf("%v was SAVED", r)
+	}
 	if r.isSaved && r.dependsOn.Intersect(untrusted).IsEmpty() && registeredBy != issuers {
 		return SavedIsFinal.Errorf("%v was SAVED", r)
 	}

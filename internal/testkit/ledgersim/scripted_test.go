@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/testkit/byzantine"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -146,5 +147,34 @@ func TestSealedFollowsDeferredRecoveries(t *testing.T) {
 		}
 		w.retireLedgers(w.retired)
 		w.requireNoError(w.outcomes.CheckSettlementsAreRegistered(w.retired))
+	})
+}
+
+func TestSettleDoesNotOverrideADecline(t *testing.T) {
+	runScript(t, func(w *world, issued []receipt.State) {
+		const liar = secondHolder
+		w.dishonest.Add(liar)
+		w.stalled[liar].Add(issuer)
+		first := w.addOrder(buildOrder(issued[0], liar, receipt.ModeConfirmed, receipt.NewTransfer(&issued[0], sim.Owner(0))), issued[:1], true)
+		w.submitOrder(issuer, first)
+		w.drainBlocks()
+		held := w.views[liar][0].State
+		second := w.addOrder(buildOrder(held, liar, receipt.ModeConfirmed, receipt.NewTransfer(&held, sim.Owner(1))), []receipt.State{held}, true)
+		// The second order overtakes the settlement of the first, so the issuer declines it before it can apply.
+		var overtaking []queuedBatch
+		for _, kind := range []message.Kind{message.KindExport, message.KindSettle} {
+			overtaking = append(overtaking, queuedBatch{startTime, [][]byte{byzantine.ForgeStatement(kind, second.Request, second.Inputs, label.Set{}).Encoded}})
+		}
+		pending := w.channels[liar][issuer]
+		w.stalled[liar].Remove(issuer)
+		for _, batches := range [][]queuedBatch{overtaking, pending} {
+			w.channels[liar][issuer] = batches
+			w.drainBlocks()
+		}
+		w.retireLedgers(w.dishonest)
+		w.crashed = w.dishonest
+		if w.coverage["message.Decline"] != 1 {
+			w.requireNoError(fmt.Errorf("the issuer has sent %d Declines, expected 1", w.coverage["message.Decline"]))
+		}
 	})
 }
