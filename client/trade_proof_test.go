@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 func TestTradeProofNeedsSignaturesAndTheDestinationsSettlement(t *testing.T) {
@@ -43,4 +45,25 @@ func TestTradeProofNeedsSignaturesAndTheDestinationsSettlement(t *testing.T) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
 	}
+}
+
+// The retirement of the destination can still refuse an order that no issuer has registered.
+func TestProofOfADefaultOrderNeedsItsIssuer(t *testing.T) {
+	knownbug.ExpectFailure(t, "verifies without a Registered event", func(t *testing.T) {
+		network, response := startFakeNetwork(t), new(api.ResponseBatch)
+		request, settled := network.newTransfer(t)
+		if header := &request.Order.Header; header.Mode == receipt.ModeFast || header.Issuers.Contains(destinationLedger) {
+			t.Fatalf("mode is %v and issuers are %v, expected a default order that awaits an issuer", header.Mode, header.Issuers)
+		}
+		network.addOutcomes(response, destinationLedger, []uint64{1}, settled)
+		certified, err := proof.ParseCertifiedHeader(response.Headers[0].CertifiedHeader)
+		requireNoError(t, err)
+		file, err := network.client.EncodeTradeProof(request, &Outcome{
+			Status: Saved, OrderID: request.ID, certifiedEvent: certifiedEvent{certified: &certified, event: response.Outcomes[0].Event, eventCount: 1},
+		})
+		requireNoError(t, err)
+		if _, err := VerifyTradeProof(network.client.Manifest(), file); err == nil {
+			t.Error("the proof verifies without a Registered event")
+		}
+	})
 }
