@@ -58,17 +58,17 @@ func (c *call) getKind() string {
 }
 
 // mayStayPending is true for a fast order that a retirement can undo after a remaining ledger has settled it. See the known issues.
-func (c *call) mayStayPending(retired label.Set) bool {
-	return c.IsFastMode && !retired.Contains(c.Ledger) && !c.listIssuers().IsSubsetOf(retired.Union(label.NewSet(c.Ledger)))
+func (c *call) mayStayPending(destroyed label.Set) bool {
+	return c.IsFastMode && !destroyed.IsEmpty() && !destroyed.Contains(c.Ledger) && !c.listIssuers().IsSubsetOf(destroyed.Union(label.NewSet(c.Ledger)))
 }
 
 // lotOrder has the calls about one order of a lot, in order of End.
 type lotOrder []*call
 
 // findDecision returns the first call whose outcome can never change, or else the last.
-func (o lotOrder) findDecision(retired label.Set) (_ *call, isFinal bool) {
+func (o lotOrder) findDecision(destroyed label.Set) (_ *call, isFinal bool) {
 	for _, recorded := range o {
-		if recorded.Status != client.Pending && !recorded.DependsOn.Intersects(retired) {
+		if recorded.Status != client.Pending && !recorded.DependsOn.Intersects(destroyed) {
 			return recorded, true
 		}
 	}
@@ -139,9 +139,9 @@ func (c *checker) checkEarlierHoldings(holdings *call, finalViews []message.Rece
 
 // checkLotOutcomes requires that the answers about one order agree, and that it has an outcome after the retirement.
 func (c *checker) checkLotOutcomes(order lotOrder) {
-	decided, isFinal := order.findDecision(c.retired)
+	decided, isFinal := order.findDecision(c.destroyed)
 	for _, recorded := range order {
-		if isFinal && recorded.Status != client.Pending && !recorded.DependsOn.Intersects(c.retired) {
+		if isFinal && recorded.Status != client.Pending && !recorded.DependsOn.Intersects(c.destroyed) {
 			c.require(recorded.Status == decided.Status, ruleFinalOutcome, recorded,
 				"order %v is %v, and differs from the earlier %v", recorded.OrderID, recorded.Status, decided.Status)
 		}
@@ -149,7 +149,7 @@ func (c *checker) checkLotOutcomes(order lotOrder) {
 		// Only the issuers can answer for a retired destination. An ID alone is unknown if no remaining ledger has had the order.
 		isLost := c.retired.Contains(recorded.Ledger) && (recorded.IsRedemption || recorded.listIssuers().IsSubsetOf(c.retired))
 		isUnknown := recorded.Kind == callStatus && strings.Contains(recorded.Error, "no remaining ledger") && (decided.Status != client.Saved || !isFinal)
-		if recorded.IsFinal && len(recorded.Inputs) > 0 && !isLost && !isUnknown && !recorded.IsPruned && !recorded.mayStayPending(c.retired) {
+		if recorded.IsFinal && len(recorded.Inputs) > 0 && !isLost && !isUnknown && !recorded.IsPruned && !recorded.mayStayPending(c.destroyed) {
 			c.require(recorded.Status != client.Pending, ruleProgress, recorded,
 				"order %v is PENDING after the retirement, and was %v: %s", recorded.OrderID, decided.Status, recorded.Error)
 		}
@@ -161,7 +161,7 @@ func (c *checker) checkLotOutcomes(order lotOrder) {
 func (c *checker) checkLotHoldings(orders map[receipt.OrderID]lotOrder, listings []call) {
 	possible, hasOpenOrder := map[string]map[string]shares{}, map[string]bool{}
 	for _, order := range orders {
-		decided, isFinal := order.findDecision(c.retired)
+		decided, isFinal := order.findDecision(c.destroyed)
 		if decided.Warrant != "" && decided.Status != client.Saved {
 			continue
 		}

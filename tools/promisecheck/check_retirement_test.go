@@ -47,7 +47,7 @@ func TestRetirementRulesCatchAnAlteredRecord(t *testing.T) {
 	listRetirementViolations := func(alterRecord func(c []call)) []violation {
 		calls := buildRetirementRecord()
 		alterRecord(calls)
-		c := checker{retired: label.NewSet(0)}
+		c := checker{networkFacts: networkFacts{destroyed: label.NewSet(0)}, retired: label.NewSet(0)}
 		c.checkRetirement(calls)
 		return c.violations
 	}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -89,8 +90,7 @@ func (l *lot) readLatestState(input receipt.State) receipt.State {
 }
 
 // recordLotOutcomes asks for each outcome again, by the order's file and by its ID, as a caller that waits for the issuers.
-func (r *recorder) recordLotOutcomes(lots []*lot) error {
-	retired := listRetiredLedgers(r.calls)
+func (r *recorder) recordLotOutcomes(lots []*lot, destroyed label.Set) error {
 	var group errgroup.Group
 	group.SetLimit(finalConcurrency)
 	for _, l := range lots {
@@ -105,7 +105,7 @@ func (r *recorder) recordLotOutcomes(lots []*lot) error {
 				}
 				signed.terms.AsksFast = false
 				timeout := finalCallTimeout
-				if signed.terms.mayStayPending(retired) {
+				if signed.terms.mayStayPending(destroyed) {
 					timeout = callTimeout
 				}
 				r.submitOrder(signed, timeout)

@@ -84,7 +84,7 @@ func parseOptions(arguments []string) (parsed options) {
 	flags.BoolVar(&parsed.hasOutages, "outages", true, "after the faults, kill one ledger, and then pause all but one")
 	flags.BoolVar(&parsed.hasRetirement, "retirement", true, "at the end, destroy ledger 0, and retire it and any dishonest ledger; with -retention-size, prune the archives first")
 	flags.IntVar(&parsed.lotCount, "lots", 48, "concurrent series of orders during the retirement")
-	flags.IntVar(&parsed.destroyedLedgerCount, "destroyed-ledgers", 1, "number of ledgers that are destroyed at once for the retirement")
+	flags.IntVar(&parsed.destroyedLedgerCount, "destroyed-ledgers", 1, "number of ledgers that are destroyed at once for the retirement; with 0, ledger 0 is retired while it runs")
 	flags.BoolVar(&parsed.interruptsRetirement, "interrupted-retirement", false, "a first run of the retirement times out while a remaining ledger is killed")
 	flags.IntVar(&parsed.peakRate, "peak-rate", 0, "transfers per second of a second background load, which writes no history and lasts until the outages")
 	flags.IntVar(&parsed.peakReceiptCount, "peak-receipts", 100_000, "receipts of that load")
@@ -159,8 +159,8 @@ func runCheck(ctx context.Context, parentDirectory string, o options) (report, e
 	if o.hasOutages && o.background.LedgerCount < minHonestLedgerCount {
 		return report{}, fmt.Errorf("honest ledger count is %d, expected at least %d with -outages", o.background.LedgerCount, minHonestLedgerCount)
 	}
-	if o.hasRetirement && (o.destroyedLedgerCount < 1 || o.destroyedLedgerCount >= o.background.LedgerCount) {
-		return report{}, fmt.Errorf("-destroyed-ledgers is %d, expected 1 to %d", o.destroyedLedgerCount, o.background.LedgerCount-1)
+	if o.hasRetirement && (o.destroyedLedgerCount < 0 || o.destroyedLedgerCount >= o.background.LedgerCount) {
+		return report{}, fmt.Errorf("-destroyed-ledgers is %d, expected 0 to %d", o.destroyedLedgerCount, o.background.LedgerCount-1)
 	}
 	if o.hasDoubleSpend && o.hasPolicyChanges {
 		return report{}, errors.New("-double-spend and -policy-changes exclude each other, because the lie depends on the policy")
@@ -175,7 +175,7 @@ func runCheck(ctx context.Context, parentDirectory string, o options) (report, e
 		return report{}, err
 	}
 	facts := networkFacts{
-		dishonest: label.NewSet(dishonest...), keepsAllHistory: o.network.RetentionSize == 0,
+		dishonest: label.NewSet(dishonest...), destroyed: label.NewRangeSet(o.destroyedLedgerCount), keepsAllHistory: o.network.RetentionSize == 0,
 		initialPolicy: message.Policy{RequireConfirmed: o.network.Policies.RequireConfirmed, ManualEndorsement: o.network.Policies.ManualEndorsement},
 	}
 	calls, err := recordCalls(ctx, cluster, faults, &facts, o)

@@ -25,9 +25,9 @@ const (
 // recordRetirement follows the final state. It retires the dishonest ledgers, then destroys and
 // retires the first ledgers while the lots trade, and asks for the outcomes, holdings and balances.
 func (r *recorder) recordRetirement(cluster *chaos.Cluster, dishonest []label.LedgerID, o options) error {
-	honestCount := o.background.LedgerCount
+	honestCount, destroyed := o.background.LedgerCount, label.NewRangeSet(o.destroyedLedgerCount)
 	if o.network.RetentionSize > 0 {
-		if err := r.pruneArchives(label.NewRangeSet(honestCount).Subtract(label.NewRangeSet(o.destroyedLedgerCount))); err != nil {
+		if err := r.pruneArchives(label.NewRangeSet(honestCount).Subtract(destroyed)); err != nil {
 			return err
 		}
 	}
@@ -48,8 +48,8 @@ func (r *recorder) recordRetirement(cluster *chaos.Cluster, dishonest []label.Le
 		return err
 	}
 	r.isFinalPhase = true
-	err = r.recordLotOutcomes(lots)
-	r.waitForLots()
+	err = r.recordLotOutcomes(lots, destroyed)
+	r.waitForLots(destroyed)
 	for _, via := range []clientInterface{viaCLI, viaGateway} {
 		for ownerIndex := range ownerCount {
 			r.listHoldings(via, finalCallTimeout, ownerIndex)
@@ -73,18 +73,18 @@ func (r *recorder) destroyAndRetire(cluster *chaos.Cluster, o options) error {
 			}
 		}
 	}
+	// The last run finishes the work of the earlier ones, which wait for the ledgers that are not retired yet.
+	for ledger := o.destroyedLedgerCount - 1; ledger > 0; ledger-- {
+		if err := r.interruptRetirement(label.LedgerID(ledger)); err != nil {
+			return err
+		}
+	}
 	if o.interruptsRetirement {
 		endFault, err := cluster.InjectFault(r.ctx, chaos.Fault{Kind: chaos.Kill, Target: remaining})
 		if err != nil {
 			return err
 		}
 		if err := errors.Join(r.interruptRetirement(0), endFault()); err != nil {
-			return err
-		}
-	}
-	// The last run finishes the work of the earlier ones, which wait for the ledgers that are not retired yet.
-	for ledger := o.destroyedLedgerCount - 1; ledger > 0; ledger-- {
-		if err := r.interruptRetirement(label.LedgerID(ledger)); err != nil {
 			return err
 		}
 	}
@@ -132,7 +132,7 @@ func (r *recorder) pruneArchives(ledgers label.Set) error {
 }
 
 // waitForLots returns once the holdings agree with the outcomes, or after finalCallTimeout. The inputs of a refused order take a moment to return.
-func (r *recorder) waitForLots() {
+func (r *recorder) waitForLots(destroyed label.Set) {
 	ctx, cancel := context.WithTimeout(r.ctx, finalCallTimeout)
 	defer cancel()
 	for firstIndex := len(r.calls); ; time.Sleep(time.Second) {
@@ -140,7 +140,7 @@ func (r *recorder) waitForLots() {
 		for ownerIndex := range ownerCount {
 			r.listHoldings(viaSDK, finalCallTimeout, ownerIndex)
 		}
-		c := checker{retired: listRetiredLedgers(r.calls)}
+		c := checker{networkFacts: networkFacts{destroyed: destroyed}, retired: listRetiredLedgers(r.calls)}
 		c.checkLotHoldings(groupLotOrders(r.calls), r.calls[firstIndex:])
 		if len(c.violations) == 0 || ctx.Err() != nil {
 			return
