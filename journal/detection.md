@@ -86,6 +86,28 @@ splits create the 100,000 descendants at once.
 That load also stopped as soon as the taint showed, so its p99 said little about the incident. It now runs for 5 s more, and the transfers
 after the lie have their own p99. One run of the default demo (6 ledgers, a busy machine): 232 ms over all 1,507 transfers, and 138 ms over the 1,047 after the lie.
 
+### Under rules version 4
+
+The same command alternated with 877c948 on 3 cores, which other work shared, at a machine load of 20 to 90. Every run tainted all descendants and nothing else.
+
+| Liar and lie | 877c948, ms | Rules version 4, ms |
+|---|---|---|
+| Issuer, fork | 641, 719, 506 | 657, 391, 494 |
+| Issuer, double spend | 406, 473, 526 | 390, 597, 585 |
+| Issuer, header fork | 1,470, 846, 1,513 | 894, 1,000, 911 |
+| Intermediate, fork | 1,086, 2,537, 714 | 868, 779, 1,217 |
+| Intermediate, double spend | 903, 838, 913, 545, 1,038, 898, 1,158, 1,097, 742, 771 | 1,366, 1,150, 1,116, 2,275, 1,019, 2,291, 1,085, 1,077, 844, 852 |
+
+Two runs of the last row miss 2 s, and its median is 1,100 ms against 900. In three other runs every ledger had logged the evidence within 0.7 s, and the reads took the rest.
+With an intermediate liar the issuer disputes all 100,000 descendants 3 s after their splits, which is when the demo lies and reads. A build that waited 7 s instead of 2 s before the lie
+took 670, 643, 943 and 436 ms. So the overlap is the likely cause, but we did not find why it costs more than in 877c948. The demo keeps its 2 s.
+
+A ledger showed the taint 852 ms after a partition and 650 ms after a restart, in one run each. 40 ledgers overloaded the 3 cores: one run took 8.5 s, in a second the load's orders
+were refused as unresponsive, and we stopped the third. The release's figure of 40 ledgers at 5,000/s on 32 cores was not repeated.
+
+A `SettleNotice` to the source with a `Return` to the issuer gives no evidence, because the source does not index the notice. The code of 877c948 does not either.
+With one more index key per order, the auditors proved it in about a second. We left it out: that lie blocks the receipt, as withholding the notice from the issuer already does, and makes no copy.
+
 ## Second copies under `require_confirmed`
 
 The lie `unconfirmed_copies` sends its copies to all honest ledgers at once, because after any evidence they would be refused whatever the policy.

@@ -56,6 +56,27 @@ the case.
 
 We expected the third to end without a controller. The restarted ledger instead refused to go on from its shorter chain.
 
+## Rules version 4
+
+A block was selected by its input alone. A `Restore` or a fast `Settle` can overtake the statement that it needs and park, so the issuer's blocks are now
+selected by their output: the `ConfirmExport`, the `Decline`, the `Registered` event or the `Confirm`.
+
+An issuer declines no `Export` of an honest source. To reach its `Decline` with a history that the checker accepts, the second source withholds the `SettleNotice`
+of a purchase, sells the receipt, and discloses the notice after the refusal. The first attempt bought from the issuer itself, which then kept its input `OUTGOING`.
+
+A case now also requires the reason of its refusal, and that a default order is not `SAVED` while the fault keeps the issuer from registering it.
+A client that awaits no issuer fails that check. The cases above named `transfer` and `confirmed_transfer` are now `fast_transfer` and `transfer`.
+
+| Run, 8 networks at a time on shared cores | Result |
+|---|---|
+| All cases, before the check of `SAVED` existed | 1,548 reached their step, and 1,547 passed: 685 saved, 862 refused, 642,405 reads, 12 minutes |
+| The 180 cases of the issuer in a saved default order, with that check, and the failed case | 181 passed |
+
+In the failed case one replica shut down in order, 90 ms into the set-up, and printed no error. It does that only on SIGTERM or SIGINT or after its parent's exit, and the run
+sends neither before its end. We suspect a signal to a reused process ID from other work on the machine, but did not find its sender.
+
+`tessera-chaos run` passed 12 runs of 60 s: seeds 1 to 3, under both policies, with default and with fast orders. Seed 2 leaves isolation unchecked, as it does in 877c948.
+
 ## Limits
 
 - SIGKILL loses the log's buffer but not the page cache. Only the simulator and the storage tests lose unsynced writes.
