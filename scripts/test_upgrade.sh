@@ -54,7 +54,11 @@ start_ledger() {
 }
 stop_ledger() { for pid in ${ledger_pids[$2]}; do stop_process "$1" "$pid"; done; }
 is_ledger_ready() { for replica in 0 1 2 3; do get_endpoint "$1" $replica ready || return; done; }
-is_compacted() { [[ ! -e $1/00000000000000000001.log ]] && compgen -G "$1/archive/00000000000000000001_*.archive"; }
+are_old_blocks_compacted() {
+  for directory in profile/data/[012]-?; do
+    [[ ! -e $directory/00000000000000000001.log ]] && compgen -G "$directory/archive/00000000000000000001_*.archive" || return 1
+  done
+}
 
 # run_load BINARY SEED LEDGER_COUNT RECEIPT_COUNT SECONDS
 run_load() {
@@ -137,7 +141,10 @@ start_gateway "$old_binary" old-gateway.log
 post_orders >expected-orders.jsonl
 run_load "$old_binary" 1 $faulty_ledger 100000 15
 for ledger in 0 1 2 3; do "$old_binary" replica backup --config "profile/replicas/$ledger-0/replica.toml" --output "backup-$ledger"; done
-print_answers "$old_binary" >expected.json
+# The releases omit the state of a redeemed receipt. The new binary must show the state of its issuance.
+print_answers "$old_binary" | jq 'if .events[1].type == "redeemed" then
+  .events[1].receipts[0] += (.events[0].receipts[0] | {kind, quantity, backing, owner}) | del(.events[1] | .description, .receipts[0].owner_address)
+  else . end' >expected.json
 report_step "the old release wrote the network, with $(find profile/data -name '*.snapshot' | wc -l) snapshots"
 
 stop_process KILL "$gateway_pid"
@@ -167,7 +174,9 @@ for ledger in 0 1 2 3; do stop_ledger KILL $ledger; done
 "$new_binary" devnet up --detach
 # These issuances make every ledger take a snapshot, after which it can compact all old blocks.
 run_load "$new_binary" 3 $faulty_ledger 300000 20
-for directory in profile/data/[012]-?; do wait_until is_compacted "$directory"; done
+# An archive file that ends after that snapshot replaces its segments only at the next one.
+for seed in 4 5; do are_old_blocks_compacted || run_load "$new_binary" $seed $faulty_ledger 300000 20; done
+wait_until are_old_blocks_compacted
 check_answers "$new_binary"
 report_step "the answers are the same after a restart and a compaction"
 
@@ -185,7 +194,7 @@ report_step "3 replicas that were restored from old backups give the recorded an
 start_gateway "$new_binary" new-gateway.log
 post_orders >actual-orders.jsonl
 diff expected-orders.jsonl actual-orders.jsonl
-expect_failure earlier_release sh -c '"$0" order sign order.json --key bob --yes && "$0" order submit order.json' "$new_binary"
+expect_failure "created by an earlier release" "$new_binary" order sign order.json --key bob --yes
 "$new_binary" transfer "$moved" --to-ledger 2
 "$new_binary" proof export "$moved" --output new-proof.json
 "$new_binary" proof verify new-proof.json

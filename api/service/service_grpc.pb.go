@@ -6,6 +6,8 @@
 // - protoc             v3.21.12
 // source: api/service/service.proto
 
+// The version rises when clients and replicas of different releases cannot work together.
+
 package service
 
 import (
