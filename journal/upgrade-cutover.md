@@ -63,3 +63,13 @@ quantities were right in the first 4,000 schedules. Its check of the registries 
 | The same had already happened under version 3, whose holders report only once. | The upgrade block resets the holder's cursor, and an issuer with such digests asks again. |
 
 After these fixes 5,000 schedules pass.
+
+`scripts/test_upgrade.sh` passes for all three releases, with one ledger upgraded two minutes after the others. `tessera check` found no violation.
+
+| Release | Open at the kill | `SAVED` | `REFUSED` |
+|---|---|---|---|
+| `b3ceb6e` | 3,320 | 0 | 3,320 |
+| `9fe2ba7` | 3,286 | 0 | 3,286 |
+| `877c948` | 3,083 | 90 | 2,993 |
+
+So the script tests an open order that ends `SAVED` only for `877c948`. It does not test a gateway order that is open at the kill.
