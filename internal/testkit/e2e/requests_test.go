@@ -91,7 +91,9 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 			"unknown query":     {&api.RequestBatch{Queries: []*api.Query{{Tag: 1, Kind: "weather"}}}, "weather"},
 		} {
 			t.Run(name, func(t *testing.T) {
-				response, err := exchangeBatch(t, manifest, validCredentials, test.batch)
+				// The oversized request uses up its certificate's budget of invalid bytes, so each case has its own.
+				subject := identity.Client{Network: manifest.Network, Name: "seller", Role: identity.RoleParticipant, Expiry: time.Now().Add(time.Hour)}
+				response, err := exchangeBatch(t, manifest, issueCredentials(t, authorityKey, subject), test.batch)
 				if err != nil || len(response.Errors) != 1 || response.Errors[0].Code != api.ErrorCode_INVALID {
 					t.Fatalf("response is %v with error %v, expected one INVALID entry", response, err)
 				}
