@@ -9,14 +9,14 @@ receipt_count=$2 rate=$3 seconds=$4
 cd "$TESSERA_DIR"
 "$binary" devnet status --json >status.json
 
-# start_load NAME SEED RUN_FLAGS [GENERATE_FLAG...] takes half of the receipts and of the rate.
+# start_load NAME SEED RUN_FLAG [GENERATE_FLAG...] takes half of the receipts and of the rate.
 start_load() {
   "$binary" bench generate --ledgers 3 --seed "$2" --receipts $((receipt_count / 2)) --rate $((rate / 2)) --seconds $((seconds + 10)) "${@:4}" >"$1.trace"
-  "$binary" bench run --trace "$1.trace" --history "$1.history" --timeout 5s $3 >"$1.log" 2>&1 &
+  "$binary" bench run --trace "$1.trace" --history "$1.history" --timeout 5s "$3" >"$1.log" 2>&1 &
 }
 has_orders() { [[ -e $1.history ]] && grep --quiet '"type":"order"' "$1.history"; }
 
-start_load single 101 ""
+start_load single 101 --confirmed=false
 start_load basket 102 --confirmed --basket-size 2 --issuers 2
 until has_orders single || has_orders basket; do
   [[ $(jobs -rp) ]]
@@ -25,7 +25,7 @@ done
 "$binary" replica backup --config replicas/0-0/replica.toml --output backup
 sleep "$seconds"
 for ledger in 0 2 1; do
-  kill -KILL $(jq ".replicas[] | select(.ledger == $ledger) | .pid" status.json)
+  jq ".replicas[] | select(.ledger == $ledger) | .pid" status.json | xargs kill -KILL
   sleep 0.3
 done
 wait

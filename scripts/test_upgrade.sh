@@ -151,12 +151,12 @@ stop_process KILL "$gateway_pid"
 "$repository/scripts/kill_under_load.sh" "$old_binary" 20000 "$rate" 5 | tail -1 | xargs -I{} echo "${SECONDS}s: killed the network; {}" >&3
 
 start_ledger "$old_binary" $late_ledger
-for ledger in 0 1 $faulty_ledger; do start_ledger "$new_binary" $ledger; done
+for ledger in 0 1 $faulty_ledger; do start_ledger "$new_binary" "$ledger"; done
 # This crash comes before, during or after the upgrade block.
 sleep "$((RANDOM % 3)).$((RANDOM % 10))"
 stop_ledger KILL 1
 start_ledger "$new_binary" 1
-for ledger in 0 1 $faulty_ledger; do wait_until is_ledger_ready $ledger; done
+for ledger in 0 1 $faulty_ledger; do wait_until is_ledger_ready "$ledger"; done
 report_step "upgraded all ledgers but one"
 expect_failure "the client is from another release" issue_copper "$old_binary" 0 W7 --timeout 3s
 expect_failure "the replica runs an earlier release" issue_copper "$new_binary" $late_ledger W8 --timeout 3s

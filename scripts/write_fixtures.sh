@@ -12,7 +12,11 @@ cd "$(dirname "$0")/.."
 repository=$PWD
 output_directory=$repository/internal/testkit/e2e/testdata/releases/$name
 run_tessera() { "$binary" --dir "$work_directory/profile" "$@"; }
-trap 'for profile in profile killed; do "$binary" --dir "$work_directory/$profile" devnet down >/dev/null 2>&1 || true; done; rm -rf "$work_directory"' EXIT
+remove_networks() {
+  for profile in profile killed; do "$binary" --dir "$work_directory/$profile" devnet down >/dev/null 2>&1 || true; done
+  rm -rf "$work_directory"
+}
+trap remove_networks EXIT
 
 # Only the simulator's thresholds give a small directory a snapshot and closed segments.
 # It fails if NAME exists, so that no fixture is replaced.
