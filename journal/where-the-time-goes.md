@@ -83,6 +83,10 @@ They waited for others. Of their 608 ms above the mean, 350 are in the outcome a
 issuers among ledgers 29 to 38, whose quiet channels have no urgent message to carry the held ones. Their blocks were faster than the mean, and at most 11% of them fell
 into any 2 s. So no machine or fault caused them, although the second run had 2 s with a mean sync of 8.7 ms, and a block p99 of 67 ms.
 
+## The protocol of rules version 4
+
+The first comparison was of commit `70964be9`, before the execute stage had been tuned. Its p99 was 705; 500; 557 ms, against 819; 705; 721 for `877c948`.
+
 ## How the report is measured
 
 | Question | Choice | Rejected, and why |
