@@ -62,7 +62,8 @@ func requirePassingRun(t *testing.T, arguments ...string) {
 }
 
 func TestPlantedBugs(t *testing.T) {
-	arguments := []string{"-run", "^TestShortRun$", "."}
+	retirementArguments := []string{"-run", "^TestShortRun$", "."}
+	arguments := []string{"-run", "^TestShortRun$", ".", "-args", "--", "-retirement=false"}
 	outageArguments := []string{"-run", "^TestOutages", "."}
 	selectPhase := func(enablingFlag string) []string {
 		return []string{
@@ -100,7 +101,7 @@ func TestPlantedBugs(t *testing.T) {
 		{
 			Name: "retirement_misses_open_exports", File: "../../internal/replica/ledger/issuer/entry.go",
 			Old: "\tr.entries.ReplaceFlags(", New: "\tif phase == entryStranded {\n\t\treturn\n\t}\n\tr.entries.ReplaceFlags(",
-			TestArguments: arguments, ExpectedOutput: "violation of open_order",
+			TestArguments: retirementArguments, ExpectedOutput: "violation of open_order",
 		},
 		{
 			Name: "retirement_misses_resting_receipts", File: "../../internal/replica/ledger/issuer/retirement.go",
