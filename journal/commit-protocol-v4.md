@@ -21,7 +21,7 @@ argument, and the alternative was not built.
 | What does `Recovered` carry? | The signed retirement | Order IDs | The receiver flags its reservation, and the flag takes effect when it seals the destination itself. It needs no second way to verify a retirement. |
 | When does the destination send `Forget`? | Once each issuer has acknowledged the `Settle` | After the deadline, once each issuer has answered a `Probe` | Probes exist, and one covers all earlier orders. |
 | What does a `Decline` carry? | The whole order | It may be partial. | An issuer has only its own items. |
-| Does an issuer decline an expired order? | A check of its clock may decline. | No | The destination already enforces the deadline. |
+| Does an issuer check its clock? | A check of its clock may decline. | Only against a deadline past its horizon | The destination enforces the deadline, so we first had no check. That was wrong: [an issuer that is hours behind](independent-check-v4.md#finds) could not find its own `Registered` later. |
 | Do new IDs bind their issuer? | Open | No | Old IDs need the slots anyway, so binding would add a second mechanism and delete none. |
 | Is the destination's proof in `Recovered`? | If it is cheap | No | A short `Settle` has no outputs to prove, and each kept settlement would pin an archive block. The limit is in the trust model. |
 | How are old registry entries migrated? | Open | They are not. An old header's statements still consume digests, and a new `Export` can too. | Entries of the first two releases have no receipt ID, and their holders may upgrade later. |
@@ -42,6 +42,19 @@ The rules passed the demo and most end-to-end tests at once, which said little. 
 - **A 33-byte notice loaded a reservation of 4 MiB.** The outputs now have their own table.
 
 Three of the four concern what the model omits: partial views of an order, budgets and sizes.
+
+## The scripts of earlier bugs
+
+We ran the scripts of fixed bugs for clients, gateways, operators, histories and retirements against the new rules, once each, on an overloaded machine. Three for mixed releases and rollbacks were left out.
+Of the other 57, 51 showed no bug. The history checker needed one line changed, and found no violation in `full_compound` and `gateway`. The rest:
+
+| Script | Result |
+|---|---|
+| `running_ledger_loses_saved_orders` | It passes without `--claim`. |
+| `refused_order_voids_later_claim` | Its first half passes without `--claim`. Its second half loses a ledger of `9fe2ba7` before the upgrade, and the command then refuses to seal, as the upgrade guide says. |
+| `pruned_issuer_half_applies_claim`, `second_dead_ledger_drops_claims` | Their set-up needs a client of `9fe2ba7`. |
+| `reconcile_calls_real_receipt_void` | Its set-up needs a default sale to settle while its issuer is down. |
+| `rebuild_on_copies_refused` | We stopped it at 150 s. One adoption in 41 attempts had been refused, and that ledger became ready. |
 
 ## Result
 

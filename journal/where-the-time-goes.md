@@ -85,7 +85,61 @@ into any 2 s. So no machine or fault caused them, although the second run had 2 
 
 ## The protocol of rules version 4
 
-The first comparison was of commit `70964be9`, before the execute stage had been tuned. Its p99 was 705; 500; 557 ms, against 819; 705; 721 for `877c948`.
+Commit `e810723a` alternated with `877c948` five times, on the same kind of machine. [performance.md](../docs/performance.md#the-commit-protocol) has each run. The median p99 was 496 ms
+against 754, which **misses** the target of half. An earlier comparison, of `70964be9`, had 705; 500; 557 against 819; 705; 721.
+
+### Orders
+
+This is the run with the median p99. All 21,383 sampled orders were traced.
+
+| Phase | Orders, % | p50 | p99 | Mean | Mean of slowest 1% | Limit | Idle p50 |
+|---|---|---|---|---|---|---|---|
+| client | 100 | 3.5 | 8.5 | 3.6 | 5 | 0 | 0.1 |
+| source transit | 100 | 15 | 66 | 17 | 41 | 0.2 | 0.2 |
+| source pool | 100 | 22 | 77 | 24 | 52 | 0 | 0 |
+| source block | 100 | 14 | 82 | 18 | 72 | 0.5 | 2 |
+| reserve hold | 56 | 0.6 | 3.9 | 0.4 | 1.4 | 0 | 0 |
+| reserve transit | 56 | 24 | 63 | 14 | 17 | 0.1 | 0.1 |
+| reserve pool | 56 | 0 | 56 | 1.8 | 31 | 0 | 0 |
+| reserve block | 56 | 14 | 82 | 10 | 63 | 0.3 | 2.1 |
+| destination hold | 100 | 0.6 | 3.6 | 0.8 | 1.8 | 0 | 0 |
+| destination transit | 100 | 23 | 64 | 25 | 18 | 0.1 | 0.1 |
+| destination pool | 100 | 0 | 55 | 3.1 | 36 | 0 | 0 |
+| destination block | 100 | 14 | 79 | 18 | 71 | 0.5 | 2.2 |
+| register hold | 93 | 0.6 | 3.6 | 0.7 | 1.7 | 0 | 0.1 |
+| register transit | 93 | 19 | 63 | 20 | 17 | 0.1 | 0.1 |
+| register pool | 93 | 0 | 52 | 2.7 | 31 | 0 | 0 |
+| register block | 93 | 14 | 74 | 16 | 61 | 0.5 | 1.9 |
+| outcome | 100 | 2.2 | 34 | 3.8 | 31 | 0.2 | 0.2 |
+| **total** | 100 | **163** | **485** | **178** | **552** | **2.5** | **12** |
+
+The limit is counted as above. The mean is 71 times the limit, and the idle chain 5 times. The outcome fell from 118 ms to 4, and the holds from 11 to 2. What remains of the mean:
+
+| Part | ms | What it is |
+|---|---|---|
+| Transits and pools | 108 | The wait for each ledger's next block, about half of an interval of 50 ms, up to four times |
+| Blocks | 62 | About 14 ms each, against 2 when idle |
+| The client, the outcome and the holds | 9 | |
+
+### Machine and replicas
+
+| | Computing, % | Kernel, % | Disk wait, % | Idle, % | Sending, % | Disk busy, % | Mean sync, ms | Written MiB/s | Sent MiB/s |
+|---|---|---|---|---|---|---|---|---|---|
+| The median run | 50 | 13 | 11 | 26 | 4.2 | 86 | 2.4 | 322 | 207 |
+| Its worst 2 s | 51 | 13 | 28 | 7.2 | 8 | 97 | 9.9 | 292 | 198 |
+| The worst run's worst 2 s | 44 | 9.7 | 41 | 6.2 | 8.3 | 95 | 23 | 195 | 187 |
+
+The busiest leader computes for 56% of one thread's time, waits 23% for a core, and syncs for 6%. At the machine's 666 µs per transfer, 32 cores allow 48,000/s.
+
+### The slowest 1%
+
+They no longer wait for timers, but for the disk. In the five runs, 83, 83, 35, 100 and 90% of them fell into the same 2 s, in which the mean sync took 10 to 23 ms. Each of their four blocks then took
+60 to 70 ms in the median run, at all ledgers. [A longer pause of the background writes](disk-congestion.md#rules-version-4-a-longer-pause-did-not-help) did not help.
+
+### What stands in the way
+
+- **The block interval** is 60% of the mean. It is 50 ms because a block has a fixed cost, and the machine is already 63% busy. A shorter one needs cheaper blocks and fewer deliveries.
+- **Eight syncs in sequence** lie on a sale's path, two in each block, and the next block cannot start during them. That makes the tail follow the disk. A window of blocks removes the second part.
 
 ## How the report is measured
 
