@@ -71,6 +71,16 @@ The columns count recorded calls, and checks of three rules.
 | 3 ledgers, `short.jsonl`; stages from 600 bytes, under the race detector | 6,727 | 745 | 343 | 39 | 0, and no race |
 | 40 ledgers, `peak.jsonl`, double spend, 400 lots, 10,000/s offered and 3,112/s reached | 94,895 | 12,310 | 6,776 | 153 | 0 |
 
+One more run had the machine to itself: [40 ledgers at the peak](../docs/guarantee-tests.md#results-on-40-ledgers), with no violation. Its peak load was slow, so we ran `877c948` with the same flags:
+
+| | `abb98f3d` | `877c948` |
+|---|---|---|
+| Peak load: transfers/s; p99; duration | 7,560; 85 s; 210 s | 9,541; 71 s; 286 s |
+| Its retries after `OVERLOADED` | 2,556,901 | 512,457 |
+| Overload of 80,000/s: transfers/s; p99 | 3,227; 16 s | 3,774; 16 s |
+
+Both fall far behind, and `9872a4d` had reached 18,607/s. The load generators differ, and we did not look for the cause of the additional retries.
+
 Three more runs failed for faults of the checker. It had expected an outcome for an order that was built after the retirement, an error from a run of the
 command that had nothing left to wait for, and an answer within 3 s from the query of the last find. One run of the tests found the third find again,
 in a client that learned of the retirement during its call.
