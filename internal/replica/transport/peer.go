@@ -18,7 +18,7 @@ const (
 	// maxInlineFrameBytes bounds a frame that the caller of Send encrypts and
 	// writes itself, which saves a thread wake-up (journal/transport.md).
 	maxInlineFrameBytes = 2 * flushIntervalBytes
-	// A process with at least spareThreadCount threads leaves frames of several records to them.
+	// A process with at least spareThreadCount threads leaves frames of several records, and bursts, to them.
 	spareThreadCount = 4
 	// queuedFrameOverheadBytes makes the byte limit bound the frame count too.
 	queuedFrameOverheadBytes = 64
@@ -64,7 +64,7 @@ func (p *peer) sendFrame(frame []byte) {
 	switch {
 	case p.queueBytes >= p.maxQueueBytes || len(frame) > MaxFrameBytes:
 		p.transport.Counters.DroppedFrames.Add(1)
-	case p.newest != nil && !p.isWriting && shouldWriteInline(frame):
+	case p.newest != nil && !p.isWriting && p.shouldWriteInline(frame):
 		if isComplete := p.newest.tryWriteFrame(frame); !isComplete {
 			p.isWriting = true
 			go p.writeQueue(p.newest)
@@ -76,8 +76,12 @@ func (p *peer) sendFrame(frame []byte) {
 	}
 }
 
-func shouldWriteInline(frame []byte) bool {
-	return len(frame) <= tlsRecordBytes || (len(frame) <= maxInlineFrameBytes && runtime.GOMAXPROCS(0) < spareThreadCount)
+// shouldWriteInline keeps the small frames of consensus on the caller's thread, because a block waits for each.
+func (p *peer) shouldWriteInline(frame []byte) bool {
+	if runtime.GOMAXPROCS(0) < spareThreadCount {
+		return len(frame) <= maxInlineFrameBytes
+	}
+	return len(frame) <= tlsRecordBytes && (p.id.Ledger == p.transport.config.Identity.ID.Ledger || p.transport.remoteBurst.addFrame(time.Now()))
 }
 
 // startSending starts the goroutine that the queue needs. The caller holds mutex.

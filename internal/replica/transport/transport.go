@@ -69,6 +69,7 @@ type Transport struct {
 
 	config            Config
 	pendingHandshakes *connlimit.Pool
+	remoteBurst       burstCounter
 	ctx               context.Context
 	cancel            context.CancelFunc
 
