@@ -10,11 +10,6 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// SetEncodedOrigin replaces the Origin of the state whose encoding ends encoded.
-func SetEncodedOrigin(encoded []byte, origin receipt.Origin) {
-	*(*receipt.Origin)(encoded[len(encoded)-len(origin):]) = origin
-}
-
 // MatchesEncodedState is input.Matches for a caller that has the canonical encoding of state.
 func MatchesEncodedState(input *receipt.Input, state *receipt.State, encoded []byte) bool {
 	return input.Source == state.Controller && input.ID == state.ID && input.Owner == state.Owner && input.Digest == preimage.HashEncodedState(encoded)
