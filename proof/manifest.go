@@ -37,8 +37,11 @@ const (
 	MaxRevokedClients     = 8192
 )
 
-// keyChangesFormatVersion is the format of a manifest with KeyChanges. Others keep the one that every release reads.
-const keyChangesFormatVersion = 2
+// A manifest has the lowest format version that has all of its fields, so the digests of earlier ones do not change.
+const (
+	keyChangesFormatVersion   = 2
+	noticePeriodFormatVersion = 3
+)
 
 // ErrInvalidManifest matches every manifest validation error.
 var ErrInvalidManifest = errors.New("invalid manifest")
@@ -113,6 +116,8 @@ type Manifest struct {
 	Version      uint64            `json:"version"`
 	AuthorityKey receipt.PublicKey `json:"authority_key"`
 	Ledgers      []LedgerInfo      `json:"ledgers"`
+	// NoticePeriodSeconds is 0 for DefaultNoticePeriod. See GetNoticePeriod.
+	NoticePeriodSeconds uint32 `json:"notice_period_seconds,omitempty"`
 	// RevokedClients lists the public keys of revoked client certificates.
 	RevokedClients []receipt.PublicKey `json:"revoked_clients,omitempty"`
 	// KeyChanges leads from the first keys to AuthorityKey and each OperatorKey. An update can only append to it,
@@ -152,6 +157,9 @@ func (m *Manifest) Clone() *Manifest {
 // Digest returns what the authority signs: every field but the signature.
 func (m *Manifest) Digest() receipt.Digest {
 	buffer := codec.AppendCount([]byte("tessera/manifest\x00"), m.FormatVersion)
+	if m.NoticePeriodSeconds != 0 {
+		buffer = binary.BigEndian.AppendUint32(buffer, m.NoticePeriodSeconds)
+	}
 	buffer = binary.AppendUvarint(append(buffer, m.Network[:]...), m.Version)
 	buffer = codec.AppendCount(append(buffer, m.AuthorityKey[:]...), len(m.Ledgers))
 	for index := range m.Ledgers {
@@ -171,6 +179,9 @@ func (m *Manifest) Digest() receipt.Digest {
 }
 
 func (m *Manifest) selectFormatVersion() int {
+	if m.NoticePeriodSeconds != 0 {
+		return noticePeriodFormatVersion
+	}
 	if len(m.KeyChanges) > 0 {
 		return keyChangesFormatVersion
 	}
@@ -245,7 +256,7 @@ func checkDistinctKeys(keys ReplicaKeys) error {
 // CheckUpdate reports whether next may replace m. An update can admit ledgers,
 // rename operators, move replicas, revoke clients and add key changes. It cannot otherwise change a
 // ledger's keys or policies, so the authority can never act for a ledger.
-// It cannot undo a revocation. CheckUpdate does not check the signature of next.
+// It cannot undo a revocation or shorten the notice period. CheckUpdate does not check the signature of next.
 func (m *Manifest) CheckUpdate(next *Manifest) error {
 	switch {
 	case next.Network != m.Network:
@@ -256,6 +267,8 @@ func (m *Manifest) CheckUpdate(next *Manifest) error {
 		return fmt.Errorf("%w: version is %d, expected more than %d", ErrInvalidManifest, next.Version, m.Version)
 	case len(next.Ledgers) < len(m.Ledgers):
 		return fmt.Errorf("%w: ledger count is %d, expected at least %d", ErrInvalidManifest, len(next.Ledgers), len(m.Ledgers))
+	case next.GetNoticePeriod() < m.GetNoticePeriod():
+		return fmt.Errorf("%w: the notice period is %v, expected at least the %v of version %d", ErrInvalidManifest, next.GetNoticePeriod(), m.GetNoticePeriod(), m.Version)
 	case !hasPrefix(next.KeyChanges, m.KeyChanges) || !hasPrefix(next.RevokedAuthorityKeys, m.RevokedAuthorityKeys):
 		return fmt.Errorf("%w: the update lacks a key change or a revoked authority key of version %d", ErrInvalidManifest, m.Version)
 	}

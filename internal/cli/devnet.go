@@ -43,6 +43,7 @@ func (c *devnetCommand) addCreationFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.IntVar(&c.options.LedgerCount, "ledgers", 4, "number of ledgers, each of four replicas")
 	addPolicyFlags(command, &c.options.Policies, proof.DefaultPolicies())
+	addNoticePeriodFlag(command, &c.options.NoticePeriod)
 	flags.Var(&c.options.RetentionSize, "retention-size", "archive size per replica above which old history is deleted, such as 256MiB (default: keep all)")
 	flags.BoolVar(&c.options.BufferedIO, "buffered-io", false, "use the page cache instead of direct I/O for logs and snapshots")
 	flags.StringVar(&c.options.DataRoot, "data-root", "", "parent of the data directories (default: DIR/data)")
@@ -156,6 +157,7 @@ func (c *devnetCommand) openOrCreateNetwork(command *cobra.Command) (*devnet.Net
 		"ledgers":           c.options.LedgerCount == len(network.Manifest.Ledgers),
 		"endorse":           c.options.Policies.ManualEndorsement == first.Policies.ManualEndorsement,
 		"require-confirmed": c.options.Policies.RequireConfirmed == first.Policies.RequireConfirmed,
+		"notice-period":     (c.options.NoticePeriod + time.Second - 1).Truncate(time.Second) == network.Manifest.GetNoticePeriod(),
 		"retention-size":    c.options.RetentionSize == config.RetentionSize,
 		"buffered-io":       c.options.BufferedIO == config.BufferedIO,
 		"data-root":         dataRoot == filepath.Dir(config.DataDirectory),

@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica/server"
@@ -18,10 +21,7 @@ func init() { registerCommand(newManifestCommand) }
 func newManifestCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{Use: "manifest", Short: "Assemble, sign and distribute the network's manifest"}
 	command.AddCommand(
-		&cobra.Command{
-			Use: "create LEDGER_FILE...", Short: "Start a network from its operators' ledger descriptions (authority)",
-			Args: cobra.MinimumNArgs(1), RunE: env.createManifest,
-		},
+		newCreateManifestCommand(env),
 		&cobra.Command{
 			Use: "add-ledger LEDGER_FILE...", Short: "Admit ledgers (authority)", Args: cobra.MinimumNArgs(1),
 			RunE: func(_ *cobra.Command, paths []string) error {
@@ -29,6 +29,10 @@ func newManifestCommand(env *environment) *cobra.Command {
 			},
 		},
 		newSetAddressCommand(env),
+		&cobra.Command{
+			Use: "set-notice-period DURATION", Short: "Lengthen the time from a freeze to the earliest reassignment (authority)",
+			Args: cobra.ExactArgs(1), RunE: env.setNoticePeriod,
+		},
 		env.setSessionAction(&cobra.Command{
 			Use: "publish", Short: "Make every running ledger adopt the profile's manifest", Args: cobra.NoArgs,
 		}, defaultReadTimeout, publishManifest),
@@ -50,14 +54,37 @@ func newManifestCommand(env *environment) *cobra.Command {
 	return command
 }
 
-func (env *environment) createManifest(_ *cobra.Command, paths []string) error {
+func addNoticePeriodFlag(command *cobra.Command, period *time.Duration) {
+	*period = proof.DefaultNoticePeriod
+	command.Flags().Var((*periodFlag)(period), "notice-period", "how long a receipt must have been frozen before it can be reassigned; it can never be shortened")
+}
+
+func newCreateManifestCommand(env *environment) *cobra.Command {
+	var noticePeriod time.Duration
+	command := &cobra.Command{
+		Use: "create LEDGER_FILE...", Short: "Start a network from its operators' ledger descriptions (authority)", Args: cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, paths []string) error { return env.createManifest(paths, noticePeriod) },
+	}
+	addNoticePeriodFlag(command, &noticePeriod)
+	return command
+}
+
+func (env *environment) setNoticePeriod(_ *cobra.Command, arguments []string) error {
+	period, err := display.ParsePeriod(arguments[0])
+	if err != nil {
+		return newUsageError("%v", err)
+	}
+	return env.updateManifest(func(manifest *proof.Manifest) error { return manifest.SetNoticePeriod(period) })
+}
+
+func (env *environment) createManifest(paths []string, noticePeriod time.Duration) error {
 	profile := env.getProfile()
 	if _, err := os.Stat(profile.ManifestPath()); err == nil {
 		return fmt.Errorf("%s exists; use 'manifest add-ledger', or another --dir for a new network", profile.ManifestPath())
 	}
 	manifest := &proof.Manifest{Version: 1}
 	_, _ = rand.Read(manifest.Network[:]) // crypto/rand.Read never returns an error.
-	if err := appendLedgers(manifest, paths); err != nil {
+	if err := cmp.Or(manifest.SetNoticePeriod(noticePeriod), appendLedgers(manifest, paths)); err != nil {
 		return err
 	}
 	authorityKey, err := profile.EnsureKey(identity.AuthorityKeyName)

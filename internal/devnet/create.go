@@ -41,6 +41,8 @@ var operatorNames = []string{
 type Options struct {
 	LedgerCount int
 	Policies    proof.Policies
+	// NoticePeriod is zero for proof.DefaultNoticePeriod.
+	NoticePeriod time.Duration
 	// RetentionSize bounds each replica's archive. Zero keeps all history.
 	RetentionSize server.ByteSize
 	// BufferedIO sets each replica's server.Config.BufferedIO.
@@ -72,6 +74,9 @@ func Create(directory string, options Options) (*Network, error) {
 	}
 	authorityDigest := sha256.Sum256(authorityKey[ed25519.SeedSize:])
 	manifest := &proof.Manifest{Network: receipt.NetworkID(authorityDigest[:]), Version: 1, Ledgers: make([]proof.LedgerInfo, options.LedgerCount)}
+	if err := manifest.SetNoticePeriod(cmp.Or(options.NoticePeriod, proof.DefaultNoticePeriod)); err != nil {
+		return nil, err
+	}
 	network, err := newNetwork(directory, manifest, manifest)
 	if err != nil {
 		return nil, err
