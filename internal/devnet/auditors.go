@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -51,6 +52,7 @@ func (n *Network) listAuditorProcesses() []process {
 			command: slices.Concat([]string{n.Executable}, n.AuditorArguments, []string{
 				"--dir", n.Directory, "--first-replica", strconv.Itoa(auditor.Index * replicasPerAuditor), "--metrics-address", auditor.MonitorAddress,
 			}),
+			threadCount: n.chooseThreadCount(label.LedgerID(len(n.genesis.Ledgers) - 1)),
 		})
 	}
 	return processes

@@ -136,7 +136,7 @@ func (n *Network) createLedger(ledger int, options Options, placement placement)
 		config.GenesisFile, config.ManifestFile = "../../"+genesisFileName, identity.Profile{Directory: "../.."}.ManifestPath()
 		config.DataDirectory = filepath.Join(cmp.Or(options.DataRoot, "../../data"), formatReplicaName(id))
 		config.MonitorAddress, config.Profiling, config.RetentionSize = formatAddress(LoopbackHost, port+1), true, options.RetentionSize
-		config.SharedMachine, config.BufferedIO = true, options.BufferedIO
+		config.SharedMachine, config.BufferedIO = placement.replicaCounts[host] > 1, options.BufferedIO
 		// On its own machine, a host name often resolves to a loopback address.
 		if net.ParseIP(host) == nil && host != "localhost" {
 			config.ListenAddress = formatAddress("", port)

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -44,6 +45,26 @@ func TestPlacementSpreadsReplicasAndLeaders(t *testing.T) {
 	}
 	if len(isLeaderHost) != 12 {
 		t.Errorf("first leaders are on %v, expected all 12 hosts", isLeaderHost)
+	}
+}
+
+func TestReplicaWithItsOwnHostUsesTheWholeMachine(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(16))
+	sites := [][]string{{"a0", "a1", "a2", "a3"}, {"b"}}
+	network := createNetwork(t, t.TempDir(), Options{LedgerCount: 2, Sites: sites, BasePort: 7000})
+	for ledger, expected := range []struct {
+		isShared    bool
+		threadCount int
+	}{{false, 16}, {true, 4}} {
+		id := proof.ReplicaID{Ledger: label.LedgerID(ledger)}
+		network.Host = sites[ledger][0]
+		config, err := network.LoadConfig(id)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if threadCount := network.newReplicaProcess(id).threadCount; config.SharedMachine != expected.isShared || threadCount != expected.threadCount {
+			t.Errorf("replica %s has shared_machine %t and %d threads, expected %+v", id, config.SharedMachine, threadCount, expected)
+		}
 	}
 }
 

@@ -124,8 +124,9 @@ func (n *Network) listReplicaProcesses() []process {
 
 func (n *Network) newReplicaProcess(id proof.ReplicaID) process {
 	return process{
-		name:      "replica " + id.String(),
-		directory: n.replicaDirectory(id),
-		command:   slices.Concat([]string{n.Executable}, n.ReplicaArguments, []string{n.ConfigPath(id)}),
+		name:        "replica " + id.String(),
+		directory:   n.replicaDirectory(id),
+		command:     slices.Concat([]string{n.Executable}, n.ReplicaArguments, []string{n.ConfigPath(id)}),
+		threadCount: n.chooseThreadCount(id.Ledger),
 	}
 }

@@ -18,6 +18,8 @@ const portsPerReplica = 2
 type placement struct {
 	sites    [][]string
 	basePort int
+	// replicaCounts has the number of replicas on each host.
+	replicaCounts map[string]int
 }
 
 func newPlacement(options Options) (result placement, err error) {
@@ -31,6 +33,13 @@ func newPlacement(options Options) (result placement, err error) {
 	for index, hosts := range result.sites {
 		if len(hosts) == 0 || slices.Contains(hosts, "") {
 			return result, fmt.Errorf("site %d has hosts %q, expected one or more host names", index, hosts)
+		}
+	}
+	result.replicaCounts = map[string]int{}
+	for ledger := range options.LedgerCount {
+		for index := range uint8(proof.ReplicaCount) {
+			host, _ := result.locateReplica(proof.ReplicaID{Ledger: label.LedgerID(ledger), Index: index})
+			result.replicaCounts[host]++
 		}
 	}
 	portCount := options.LedgerCount*proof.ReplicaCount*portsPerReplica + auditorCount

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/label"
 )
 
 const (
@@ -37,6 +38,8 @@ type process struct {
 	name      string
 	directory string
 	command   []string
+	// threadCount is the default of GOMAXPROCS.
+	threadCount int
 }
 
 // findPID returns the ID of the running process, or zero.
@@ -90,7 +93,7 @@ func (p process) start() (isStarted bool, err error) {
 	defer logFile.Close()
 	command := exec.Command(p.command[0], p.command[1:]...)
 	// Later entries win, so the user's environment overrides the defaults.
-	command.Env = append([]string{childVariable + "=1", runtimeSettings, "GOMAXPROCS=" + strconv.Itoa(chooseThreadCount())}, os.Environ()...)
+	command.Env = append([]string{childVariable + "=1", runtimeSettings, "GOMAXPROCS=" + strconv.Itoa(p.threadCount)}, os.Environ()...)
 	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, []*os.File{pidFile}
 	command.SysProcAttr = chooseProcessAttributes(runtime.GOMAXPROCS(0))
 	if err := startCommand(command); err != nil {
@@ -114,10 +117,16 @@ func chooseProcessAttributes(coreCount int) *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setsid: true}
 }
 
-// chooseThreadCount lets the busiest ledger's replicas fill the machine between
+// chooseThreadCount lets a ledger's replicas on n.Host fill the machine between
 // them. More threads would only add spinning and garbage collection workers.
-func chooseThreadCount() int {
-	return max(2, runtime.GOMAXPROCS(0)/proof.ReplicaCount)
+func (n *Network) chooseThreadCount(ledger label.LedgerID) int {
+	localCount := 0
+	for _, replica := range n.Manifest.Ledgers[ledger].Replicas {
+		if host, _, _ := net.SplitHostPort(replica.Address); host == n.Host {
+			localCount++
+		}
+	}
+	return max(2, runtime.GOMAXPROCS(0)/max(localCount, 1))
 }
 
 // stop sends each signal in turn until the process has exited.
