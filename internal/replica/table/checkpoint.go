@@ -64,9 +64,9 @@ type tableCheckpoint struct {
 }
 
 // Checkpoint captures the changes in time proportional to the store's page count. No
-// transaction may be open. Install and Close discard the checkpoints that are not complete.
+// transaction or savepoint may be open. Install and Close discard the checkpoints that are not complete.
 func (s *Store) Checkpoint() *Checkpoint {
-	s.requireTransaction("Checkpoint", false)
+	s.requireCommitted("Checkpoint")
 	s.FinishPrefetches() // They refer to indexes that may be replaced.
 	s.sequence++
 	c := &Checkpoint{sequence: s.sequence, stored: s.stored, spilled: s.newOverflowView()}

@@ -22,6 +22,10 @@ func TestPlantedBugs(t *testing.T) {
 			ExpectedOutput: "visited twice|scan has",
 		},
 		{
+			Name: "rollback_keeps_spill_cursor", File: "undo.go", Old: "t.slabs[change.class].spillCursor = change.oldCursor", New: "",
+			ExpectedOutput: "checkpoint differs",
+		},
+		{
 			Name: "increment_sees_later_writes", File: "capture.go", Old: "copy(buffer[start+position*slotSize:], oldBytes)", New: "_, _, _ = start, position, oldBytes",
 			ExpectedOutput: "checkpoint differs",
 		},
@@ -35,7 +39,7 @@ func TestPlantedBugs(t *testing.T) {
 		},
 	}
 	for index := range bugs {
-		bugs[index].TestArguments = []string{"-run", "TestStoreMatchesModel|TestCheckpointsMatchModel|TestRollbackRestoresLayout", "."}
+		bugs[index].TestArguments = []string{"-run", "TestStoreMatchesModel|TestCheckpointsMatchModel|TestSavepointsMatchModel|TestRollbackRestoresLayout", "."}
 	}
 	planted.Run(t, bugs)
 }

@@ -151,7 +151,7 @@ func (r *Restorer) Abort() {
 // Install replaces the store's contents by those of restorer, whose Finish must have succeeded. No
 // transaction may be open, and no Checkpoint may be in WriteFiles.
 func (s *Store) Install(restorer *Restorer) error {
-	s.requireTransaction("Install", false)
+	s.requireCommitted("Install")
 	if err := restorer.checkState("Install", true); err != nil {
 		return err
 	}

@@ -1,6 +1,6 @@
 package table
 
-// SpillAbove makes each Commit move records to the Overflow, approximately oldest
+// SpillAbove makes each Finish move records to the Overflow, approximately oldest
 // first, until the table's records occupy at most memoryBytes of memory (0: no
 // limit). Replicas need equal limits for equal snapshots. It returns t.
 func (t *Table) SpillAbove(memoryBytes int) *Table {
@@ -58,15 +58,15 @@ func (t *Table) readOverflow(source *contents, keyHash uint64, key []byte) ([]by
 	return value, true
 }
 
-// deleteSpilled hides a spilled record until Commit deletes it, so that the
-// overflow holds committed writes only. It reports whether key was spilled.
+// deleteSpilled hides a spilled record until Finish deletes it, so that the
+// overflow gets one batch per transaction. It reports whether key was spilled.
 func (t *Table) deleteSpilled(keyHash uint64, key []byte) bool {
 	value, found := t.getSpilled(keyHash, key)
 	if found {
 		if t.shadowedKeys == nil {
-			t.shadowedKeys = map[string]struct{}{}
+			t.shadowedKeys = map[string][]byte{}
 		}
-		t.shadowedKeys[string(key)] = struct{}{}
+		t.shadowedKeys[string(key)] = value
 		t.spilledCount--
 		t.spilledBytes -= int64(len(key) + len(value))
 	}
@@ -76,9 +76,10 @@ func (t *Table) deleteSpilled(keyHash uint64, key []byte) bool {
 // spillRecords adds the table's overflow writes of this transaction to batch.
 func (t *Table) spillRecords(batch *overflowBatch) {
 	// Deletions of distinct keys commute, so the map order has no effect.
-	for key := range t.shadowedKeys {
+	undo := &t.store.undo
+	for key, value := range t.shadowedKeys {
 		batch.addDelete(t.store.namespace, t.id, []byte(key))
-		t.markSpilledKeyChanged(key)
+		undo.spills = append(undo.spills, spillChange{table: t, key: key, isDeleted: true, oldValue: value})
 	}
 	if t.spilledCount == 0 {
 		t.spillFilter = bloomFilter{}
@@ -86,12 +87,13 @@ func (t *Table) spillRecords(batch *overflowBatch) {
 	usesColdFiles := t.cold != nil && t.store.sequence > 0
 	for !usesColdFiles && t.spillLimit > 0 && t.residentBytes > t.spillLimit {
 		class := t.findLargestClass()
+		oldCursor := t.slabs[class].spillCursor
 		index := t.slabs[class].advanceSpillCursor()
 		slot := t.slabs[class].getSlot(index)
 		key, value := t.getKey(slot), t.getValue(slot)
 		keyHash := t.hashKey(key)
 		batch.addPut(t.store.namespace, t.id, key, value)
-		t.markSpilledKeyChanged(string(key))
+		undo.spills = append(undo.spills, spillChange{table: t, key: string(key), class: class, oldCursor: oldCursor})
 		t.countSpilled(keyHash, len(key)+len(value))
 		t.removeRecord(makeIndexEntry(keyHash, t.makeLocation(class, index)), slot)
 	}

@@ -8,6 +8,7 @@ package table
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -47,10 +48,14 @@ type Store struct {
 
 	isOpen            bool
 	hasVersion1Digest bool
-	undo              undoLog
+	undo              undoLog // of the open transaction
 	writeHash         xxhash.Digest
 	writeBuffer       []byte
 	keyBuffer         []byte
+
+	// savepoints are the finished transactions that are not committed, oldest first.
+	savepoints    []undoLog
+	spareUndoLogs []undoLog
 }
 
 // NewStore returns a Store without tables. They must all be declared before the first
@@ -62,10 +67,11 @@ func NewStore(options Options) *Store {
 	return &Store{options: options, initialMemory: &arena{}, stored: newFileSet(), hasher: newKeyHasher(), overflow: options.Overflow}
 }
 
-// Begin opens a transaction. Every write needs one.
+// Begin opens a transaction, which sees the writes of all savepoints. Every write needs one.
 func (s *Store) Begin() {
 	s.requireTransaction("Begin", false)
 	s.isOpen, s.hasVersion1Digest = true, false
+	s.reuseUndoLog()
 	s.writeHash.Reset()
 	s.writeBuffer = s.writeBuffer[:0]
 }
@@ -80,26 +86,49 @@ func (s *Store) WriteDigest() (digest [32]byte, err error) {
 	return digest, s.err
 }
 
-// Commit closes the transaction, keeps its writes and spills the tables that
-// exceed their memory limit. It returns Err.
-func (s *Store) Commit() error {
-	s.requireTransaction("Commit", true)
+// Finish closes the transaction as a savepoint, which awaits Commit or Rollback.
+// It spills the tables that exceed their memory limit, and returns Err.
+func (s *Store) Finish() error {
+	s.requireTransaction("Finish", true)
 	var batch overflowBatch
 	for _, saved := range s.undo.tables {
 		saved.table.spillRecords(&batch)
 	}
 	s.recordError(batch.flushTo(s.overflow))
-	s.undo.markChangedSlots(s.tables)
-	s.undo.discardEntries()
-	s.isOpen = false
+	s.savepoints = append(s.savepoints, s.closeTransaction())
 	return s.err
 }
 
-// Rollback closes the transaction and reverts its writes exactly.
+// Commit makes the oldest savepoint final. Without one, it first finishes the open transaction. It returns Err.
+func (s *Store) Commit() error {
+	if len(s.savepoints) == 0 {
+		_ = s.Finish() // s.err keeps the error.
+	}
+	oldest := s.savepoints[0]
+	s.savepoints = slices.Delete(s.savepoints, 0, 1)
+	oldest.markChangedSlots(s.tables)
+	for _, change := range oldest.spills {
+		change.table.markSpilledKeyChanged(change.key)
+	}
+	s.recycleUndoLog(oldest)
+	return s.err
+}
+
+// Rollback exactly reverts the open transaction, or else the newest savepoint.
 func (s *Store) Rollback() {
-	s.requireTransaction("Rollback", true)
-	s.undo.revertEntries(s.tables)
-	s.isOpen = false
+	var newest undoLog
+	if last := len(s.savepoints) - 1; s.isOpen || last < 0 {
+		s.requireTransaction("Rollback", true)
+		newest = s.closeTransaction()
+	} else {
+		newest = s.savepoints[last]
+		s.savepoints = slices.Delete(s.savepoints, last, last+1)
+	}
+	var batch overflowBatch
+	newest.revertSpills(&batch)
+	s.recordError(batch.flushTo(s.overflow))
+	newest.revertEntries(s.tables)
+	s.recycleUndoLog(newest)
 	s.generation++
 }
 
@@ -128,7 +157,8 @@ func (s *Store) SizeBytes() int64 {
 
 // Close empties the store. No Checkpoint may be in WriteFiles.
 func (s *Store) Close() {
-	s.undo.discardEntries()
+	s.closeTransaction()
+	s.savepoints, s.spareUndoLogs = nil, nil
 	s.replaceContents(s.makeEmptyContents(), newFileSet(), 0)
 }
 
@@ -164,6 +194,14 @@ func (s *Store) replaceContents(replacements []contents, stored *fileSet, sequen
 func (s *Store) requireTransaction(operation string, expected bool) {
 	if s.isOpen != expected {
 		panic(fmt.Sprintf("table: %s: transaction open is %t, expected %t", operation, s.isOpen, expected))
+	}
+}
+
+// requireCommitted panics if the tables hold writes that may be reverted.
+func (s *Store) requireCommitted(operation string) {
+	s.requireTransaction(operation, false)
+	if len(s.savepoints) > 0 {
+		panic(fmt.Sprintf("table: %s: savepoint count is %d, expected 0", operation, len(s.savepoints)))
 	}
 }
 

@@ -15,8 +15,8 @@ type Table struct {
 	cold *coldRecords // nil without MoveToColdFilesAbove
 
 	isWritten bool // in the open transaction
-	// shadowedKeys are the spilled keys that the open transaction replaced or deleted.
-	shadowedKeys map[string]struct{}
+	// shadowedKeys are the spilled keys that the open transaction replaced or deleted, with their old values.
+	shadowedKeys map[string][]byte
 }
 
 // contents is the part of a table that a restored snapshot replaces.
@@ -82,7 +82,7 @@ func (t *Table) setLimit(limit *int64, memoryBytes int) {
 func (t *Table) Len() int { return t.residentCount + t.spilledCount + t.coldCount }
 
 // Get returns the value of key. The caller must not modify it. It is valid until
-// the next write to this table, Commit, Rollback, Install or Close.
+// the next write to this table, Finish, Rollback, Install or Close.
 func (t *Table) Get(key []byte) ([]byte, bool) {
 	if t.Len() == 0 && len(key) == t.keySize {
 		return nil, false

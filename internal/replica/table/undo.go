@@ -5,21 +5,33 @@ import (
 	"unsafe"
 )
 
-// maxRetainedUndoBytes bounds the undo buffer that is kept between transactions.
-// It exceeds what a full block needs, so that an overloaded replica does not regrow it for each.
+// maxRetainedUndoBytes bounds the undo buffers that are kept for later transactions.
+// It exceeds what a window of full blocks needs, so that an overloaded replica does not regrow them for each.
 const maxRetainedUndoBytes = 64 << 20
 
-// undoLog holds what the open transaction changed. Each change has an inverse that
+// undoLog holds what one transaction changed. Each change has an inverse that
 // also restores the free list, provided that later changes are reverted first.
 type undoLog struct {
 	tables  []savedCounters
 	changes []slotChange
 	data    []byte // the records that were updated or removed, concatenated
+	spills  []spillChange
 }
 
 type savedCounters struct {
-	table    *Table
-	counters counters
+	table       *Table
+	counters    counters
+	spillFilter bloomFilter
+}
+
+// spillChange is a write to the overflow. It either deleted oldValue, or added a record that the spill cursor of class had reached.
+type spillChange struct {
+	table     *Table
+	key       string
+	isDeleted bool
+	oldValue  []byte
+	class     int
+	oldCursor uint32
 }
 
 type changeKind uint16
@@ -41,7 +53,7 @@ type slotChange struct {
 func (u *undoLog) saveCounters(t *Table) {
 	t.store.requireTransaction("write", true)
 	t.isWritten = true
-	u.tables = append(u.tables, savedCounters{t, t.counters})
+	u.tables = append(u.tables, savedCounters{t, t.counters, t.spillFilter})
 }
 
 func (u *undoLog) saveChange(t *Table, kind changeKind, entry indexEntry, oldRecord []byte) {
@@ -74,18 +86,53 @@ func (u *undoLog) revertEntries(tables []*Table) {
 		}
 	}
 	for _, saved := range u.tables {
-		saved.table.counters = saved.counters
+		saved.table.counters, saved.table.spillFilter = saved.counters, saved.spillFilter
 	}
-	u.discardEntries()
 }
 
-func (u *undoLog) discardEntries() {
-	for _, saved := range u.tables {
-		saved.table.isWritten = false
-		saved.table.shadowedKeys = nil
+// revertSpills adds the inverses of the transaction's overflow writes to batch.
+func (u *undoLog) revertSpills(batch *overflowBatch) {
+	for _, change := range slices.Backward(u.spills) {
+		t := change.table
+		if change.isDeleted {
+			batch.addPut(t.store.namespace, t.id, []byte(change.key), change.oldValue)
+			continue
+		}
+		batch.addDelete(t.store.namespace, t.id, []byte(change.key))
+		t.slabs[change.class].spillCursor = change.oldCursor
 	}
-	u.tables, u.changes, u.data = u.tables[:0], u.changes[:0], u.data[:0]
-	if cap(u.data)+cap(u.changes)*int(unsafe.Sizeof(slotChange{})) > maxRetainedUndoBytes {
-		u.changes, u.data = nil, nil
+}
+
+func (u *undoLog) getCapacityBytes() int {
+	return cap(u.data) + cap(u.changes)*int(unsafe.Sizeof(slotChange{}))
+}
+
+// closeTransaction returns the undo log of the open transaction, and prepares an empty one for the next.
+func (s *Store) closeTransaction() undoLog {
+	closed := s.undo
+	for _, saved := range closed.tables {
+		saved.table.isWritten, saved.table.shadowedKeys = false, nil
+	}
+	s.undo, s.isOpen = undoLog{}, false
+	return closed
+}
+
+// reuseUndoLog gives the transaction that begins the buffers of an earlier one.
+func (s *Store) reuseUndoLog() {
+	if last := len(s.spareUndoLogs) - 1; last >= 0 {
+		s.undo = s.spareUndoLogs[last]
+		s.spareUndoLogs = slices.Delete(s.spareUndoLogs, last, last+1)
+	}
+}
+
+// recycleUndoLog keeps the buffers of u, whose transaction has been committed or reverted.
+func (s *Store) recycleUndoLog(u undoLog) {
+	retainedBytes := u.getCapacityBytes()
+	for index := range s.spareUndoLogs {
+		retainedBytes += s.spareUndoLogs[index].getCapacityBytes()
+	}
+	if retainedBytes <= maxRetainedUndoBytes {
+		clear(u.tables)
+		s.spareUndoLogs = append(s.spareUndoLogs, undoLog{tables: u.tables[:0], changes: u.changes[:0], data: u.data[:0]})
 	}
 }
