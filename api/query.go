@@ -89,6 +89,8 @@ type FeedQuery struct {
 	OwnerAccess
 	FromHeight uint64 `json:"from_height"`
 	ToHeight   uint64 `json:"to_height"`
+	// AsHolder selects the events of the receipts that are or were locked to Owner instead.
+	AsHolder bool `json:"as_holder,omitempty"`
 }
 
 // EventsResult is one page of events in ledger order. Honest replicas with the
@@ -117,6 +119,8 @@ type ArchivedEvent struct {
 type HoldingsQuery struct {
 	OwnerAccess
 	RangeIndex uint32 `json:"range_index"`
+	// AsHolder selects the receipts that are locked to Owner instead.
+	AsHolder bool `json:"as_holder,omitempty"`
 	// MinHeight makes a replica with a lower committed height refuse the query.
 	MinHeight uint64 `json:"min_height,omitempty"`
 }

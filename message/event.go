@@ -45,7 +45,7 @@ const (
 	EventLedgerFaulty
 	// EventAlreadyFaulty answers every later such request: ID, Ledger.
 	EventAlreadyFaulty
-	// EventRelayed answers a Relay, Cancel, Retire, Challenge, Answer, MigrateWarrants or AcceptWarrantGaps request: ID.
+	// EventRelayed answers a Relay, Cancel, SuspendOwner, Retire, Challenge, Answer, MigrateWarrants or AcceptWarrantGaps request: ID.
 	EventRelayed
 
 	// EventExported is the first of the history events, which answer no
@@ -157,12 +157,26 @@ type SettledInput struct {
 	ReceiptVersion
 	// OwnerPrefix is the start of the input owner's key, by which an event feed finds a seller's settlements.
 	OwnerPrefix [12]byte
-	Source      label.LedgerID
+	// HolderPrefix is the same for the holder of the input's lock. It is zero without one.
+	HolderPrefix [12]byte
+	Source       label.LedgerID
 	// SourceHeight is the source's certified block that proved the Export.
 	SourceHeight uint64
 	// The input's item produced Event.Receipts[FirstOutput:][:OutputCount].
 	FirstOutput, OutputCount int
 }
+
+// NewSettledInput returns the fields that come from the input's state.
+func NewSettledInput(state *receipt.State) SettledInput {
+	input := SettledInput{ReceiptVersion: ReceiptVersion{state.ID, state.Version}, OwnerPrefix: [12]byte(state.Owner[:]), Source: state.Controller}
+	if state.Terms != nil {
+		input.HolderPrefix = [12]byte(state.Terms.Lock.Holder[:])
+	}
+	return input
+}
+
+// HasHolder reports whether the input was locked.
+func (i *SettledInput) HasHolder() bool { return i.HolderPrefix != [12]byte{} }
 
 // Event is one entry of a block's certified record. Kind says which of the
 // other fields are encoded.
@@ -353,9 +367,15 @@ func (v *ReceiptVersion) decode(reader *codec.Reader) {
 	v.Version = reader.ReadUvarint()
 }
 
+// holderMarker and the HolderPrefix precede the FirstOutput of a locked input.
+const holderMarker = maxEventListLength + 1
+
 func (i *SettledInput) appendTo(buffer []byte) []byte {
 	buffer = append(i.ReceiptVersion.appendTo(buffer), i.OwnerPrefix[:]...)
 	buffer = binary.AppendUvarint(append(buffer, byte(i.Source)), i.SourceHeight)
+	if i.HasHolder() {
+		buffer = append(codec.AppendCount(buffer, holderMarker), i.HolderPrefix[:]...)
+	}
 	return codec.AppendCount(codec.AppendCount(buffer, i.FirstOutput), i.OutputCount)
 }
 
@@ -364,7 +384,18 @@ func (i *SettledInput) decode(reader *codec.Reader, outputCount int) {
 	reader.ReadInto(i.OwnerPrefix[:])
 	i.Source = label.LedgerID(reader.ReadUint8())
 	i.SourceHeight = reader.ReadUvarint()
-	i.FirstOutput = int(reader.ReadBounded("first output index", uint64(outputCount)))
+	i.HolderPrefix, i.FirstOutput = [12]byte{}, int(reader.ReadBounded("first output index", holderMarker))
+	if i.FirstOutput == holderMarker {
+		reader.ReadInto(i.HolderPrefix[:])
+		if !i.HasHolder() {
+			reader.Failf("the holder's prefix is present but zero")
+		}
+		i.FirstOutput = int(reader.ReadBounded("first output index", maxEventListLength))
+	}
+	if i.FirstOutput > outputCount {
+		reader.Failf("first output index is %d, limit is %d", i.FirstOutput, outputCount)
+		i.FirstOutput = 0
+	}
 	i.OutputCount = int(reader.ReadBounded("output count", uint64(outputCount-i.FirstOutput)))
 }
 

@@ -39,6 +39,14 @@ const (
 	ReasonIssuerDeclined
 	ReasonSourceUnresponsive
 	ReasonEarlierRelease
+	ReasonLocked
+	ReasonFrozen
+	ReasonIndivisible
+	ReasonNotLocked
+	ReasonNotFrozen
+	ReasonLockExpired
+	ReasonNoticePeriod
+	ReasonWrongSigner
 	reasonCount
 )
 
@@ -71,9 +79,17 @@ var reasonTexts = [reasonCount]struct{ name, description string }{
 	ReasonIssuerUnresponsive:      {"issuer_unresponsive", "the order needs the confirmation of an issuer that has stopped acknowledging its channel"},
 	ReasonChallengeOpen:           {"challenge_open", "the auditor has another open challenge against that ledger"},
 	ReasonCancelled:               {"cancelled", "a signer of the order or the authority has cancelled it"},
-	ReasonIssuerDeclined:          {"issuer_declined", "an input lacks a valid signature or differs from the registry of its issuer, or that issuer's clock is far behind"},
+	ReasonIssuerDeclined:          {"issuer_declined", "an input lacks a valid signature or differs from the registry of its issuer, or that issuer's clock or manifest does not allow the order"},
 	ReasonSourceUnresponsive:      {"source_unresponsive", "the order needs the inputs of a source that has stopped acknowledging its channel"},
 	ReasonEarlierRelease:          {"earlier_release", "the order was signed for an earlier release; enter it again as a new order"},
+	ReasonLocked:                  {"locked", "an input is locked: a transfer needs the signature of the lock's holder, and a split or redemption also the owner's; it cannot be merged, locked again or moved in fast mode"},
+	ReasonFrozen:                  {"frozen", "the authority has frozen an input, or is freezing all that its owner holds; only the authority's signature can unfreeze it"},
+	ReasonIndivisible:             {"indivisible", "an input is an indivisible lot, which cannot be split, merged or moved in fast mode"},
+	ReasonNotLocked:               {"not_locked", "the order needs a lock, but an input has none"},
+	ReasonNotFrozen:               {"not_frozen", "only a frozen receipt can be unfrozen or reassigned"},
+	ReasonLockExpired:             {"lock_expired", "an input's lock has expired, so the order needs the signature of its owner instead of the holder's"},
+	ReasonNoticePeriod:            {"notice_period", "an input has not been frozen for the network's notice period"},
+	ReasonWrongSigner:             {"wrong_signer", "the order lacks the signature of the current key of the authority or, in a reassignment, of an issuer's operator"},
 }
 
 // String returns the stable identifier of r, such as "input_not_active".

@@ -44,7 +44,7 @@ const (
 	RequestOrder RequestKind = iota + 1
 	// RequestIssue has Warrants and OperatorSignature.
 	RequestIssue
-	// RequestRedeem has Input, OwnerSignature and OperatorSignature.
+	// RequestRedeem has Input, OwnerSignature and OperatorSignature. For a locked receipt it also has Holder and HolderSignature.
 	RequestRedeem
 	// RequestEndorse has ReceiptIDs and OperatorSignature.
 	RequestEndorse
@@ -82,13 +82,16 @@ const (
 	// RequestCancel goes to the destination of CancelledOrder. It also has Signer, which is a named signer of
 	// an input or the authority's key, and that key's OwnerSignature.
 	RequestCancel
+	// RequestSuspendOwner has Owner and the authority's OperatorSignature. Until its deadline, the
+	// ledger rejects the orders and redemptions that Owner signs for its own receipts.
+	RequestSuspendOwner
 	requestKindCount
 )
 
 var requestKindNames = [requestKindCount]string{
 	"", "Order", "Issue", "Redeem", "Endorse", "Read", "Evidence", "Relay", "DeclareFaulty", "UpdateManifest", "ChangeReplicaKeys",
 	"MigrateWarrants", "AcceptWarrantGaps",
-	"SetPolicy", "Challenge", "Answer", "Retire", "AuthorityRelay", "Reclaim", "Contradiction", "Cancel",
+	"SetPolicy", "Challenge", "Answer", "Retire", "AuthorityRelay", "Reclaim", "Contradiction", "Cancel", "SuspendOwner",
 }
 
 // String returns the name of k, such as "Issue".
@@ -107,7 +110,7 @@ func (k RequestKind) NeedsOperatorSignature() bool {
 
 // NeedsAuthoritySignature reports whether the network authority signs requests of kind k, in place of an operator.
 func (k RequestKind) NeedsAuthoritySignature() bool {
-	return k == RequestAuthorityRelay || k == RequestReclaim
+	return k == RequestAuthorityRelay || k == RequestReclaim || k == RequestSuspendOwner
 }
 
 // HasPayload reports whether requests of kind k have a Payload.
@@ -144,16 +147,20 @@ type Request struct {
 	// Reference is free text that makes otherwise equal requests distinct.
 	Reference string
 
-	Warrants          []Warrant
-	Input             receipt.Input
-	ReceiptIDs        []receipt.ID
-	Payload           []byte
-	GapCount          uint64
-	Epoch             uint32
-	Keys              ReplicaKeys
-	Policy            Policy
-	CancelledOrder    receipt.Order
-	Signer            receipt.PublicKey
+	Warrants       []Warrant
+	Input          receipt.Input
+	ReceiptIDs     []receipt.ID
+	Payload        []byte
+	GapCount       uint64
+	Epoch          uint32
+	Keys           ReplicaKeys
+	Policy         Policy
+	CancelledOrder receipt.Order
+	Signer         receipt.PublicKey
+	Owner          receipt.PublicKey
+	// Holder is zero unless the holder of a lock signs a redemption.
+	Holder            receipt.PublicKey
+	HolderSignature   receipt.Signature
 	OwnerSignature    receipt.Signature
 	OperatorSignature receipt.Signature
 }
@@ -165,8 +172,15 @@ func (r *Request) ComputeID(network receipt.NetworkID) receipt.OrderID {
 		return r.Order.ComputeID(network)
 	}
 	buffer := append(append(make([]byte, 0, 256), requestTag...), network[:]...)
-	return receipt.NewOrderID(r.Deadline, hashing.Sum256(r.appendUnsigned(buffer)))
+	buffer = r.appendUnsigned(buffer)
+	if r.HasHolder() {
+		buffer = append(buffer, r.Holder[:]...)
+	}
+	return receipt.NewOrderID(r.Deadline, hashing.Sum256(buffer))
 }
+
+// HasHolder reports whether r is a redemption that names the holder of a lock.
+func (r *Request) HasHolder() bool { return r.Kind == RequestRedeem && r.Holder != receipt.PublicKey{} }
 
 // Validate checks everything that needs neither state nor signature
 // verification, in a network of ledgerCount ledgers.
@@ -232,6 +246,9 @@ func (r *Request) AppendTo(buffer []byte) []byte {
 	if r.Kind == RequestRedeem || r.Kind == RequestCancel {
 		buffer = append(buffer, r.OwnerSignature[:]...)
 	}
+	if r.HasHolder() { // These are last, so that other redemptions keep their encoding.
+		buffer = append(append(buffer, r.Holder[:]...), r.HolderSignature[:]...)
+	}
 	return buffer
 }
 
@@ -259,6 +276,8 @@ func (r *Request) appendUnsigned(buffer []byte) []byte {
 		buffer = r.Policy.AppendTo(buffer)
 	case RequestCancel:
 		buffer = append(r.CancelledOrder.AppendTo(buffer), r.Signer[:]...)
+	case RequestSuspendOwner:
+		buffer = append(buffer, r.Owner[:]...)
 	default:
 		buffer = codec.AppendBytes(buffer, r.Payload)
 	}
@@ -283,6 +302,13 @@ func (r *Request) decode(reader *codec.Reader) {
 		}
 		if r.Kind == RequestRedeem || r.Kind == RequestCancel {
 			reader.ReadInto(r.OwnerSignature[:])
+		}
+		if r.Kind == RequestRedeem && reader.Len() > 0 {
+			reader.ReadInto(r.Holder[:])
+			reader.ReadInto(r.HolderSignature[:])
+			if !r.HasHolder() {
+				reader.Failf("the holder is present but zero")
+			}
 		}
 	}
 }
@@ -317,6 +343,8 @@ func (r *Request) decodeUnsigned(reader *codec.Reader) {
 	case RequestCancel:
 		reader.Advance(r.CancelledOrder.DecodeAt(reader.Position()))
 		reader.ReadInto(r.Signer[:])
+	case RequestSuspendOwner:
+		reader.ReadInto(r.Owner[:])
 	default:
 		r.Payload = reader.ReadBytes()
 	}

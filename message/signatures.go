@@ -21,9 +21,6 @@ func FindSignature(signatures []OwnerSignature, owner *receipt.PublicKey) int {
 	return -1
 }
 
-// maxSignerCount bounds the named signers of an order, with repetitions, and so the quadratic work of these functions.
-const maxSignerCount = 2 * receipt.MaxInputs
-
 // appendSignatures encodes each key as the index of its first occurrence among the order's named signers. It omits other keys.
 func appendSignatures(buffer []byte, order *receipt.Order, signatures []OwnerSignature) []byte {
 	for index := range signatures {
@@ -46,8 +43,9 @@ func decodeSignatures(reader *codec.Reader, order *receipt.Order, signatures []O
 			return signatures
 		}
 		key := signers[signerIndex]
-		if len(signers) > maxSignerCount || (signerIndex > 0 && findSigner(order, key) != signerIndex) || FindSignature(signatures, key) >= 0 {
-			reader.Failf("signature of signer %d of %d repeats a key, or the signers exceed %d", signerIndex, len(signers), maxSignerCount)
+		// The limit bounds the quadratic work of these functions.
+		if len(signers) > receipt.MaxOrderSigners || (signerIndex > 0 && findSigner(order, key) != signerIndex) || FindSignature(signatures, key) >= 0 {
+			reader.Failf("signature of signer %d of %d repeats a key, or the signers exceed %d", signerIndex, len(signers), receipt.MaxOrderSigners)
 		}
 		signatures = codec.Resize(signatures, len(signatures)+1)
 		signature := &signatures[len(signatures)-1]

@@ -39,7 +39,12 @@ type Warrant struct {
 	Quantity   uint64
 	Owner      receipt.PublicKey
 	Attributes []Attribute
+	// IsIndivisible puts Number in the receipt's terms, so that it can never be split or merged.
+	IsIndivisible bool
 }
+
+// indivisiblePrefix precedes the kind of an indivisible warrant. No valid kind has that size.
+const indivisiblePrefix = 0x7f
 
 // Details returns the number and attributes of w.
 func (w *Warrant) Details() WarrantDetails {
@@ -52,6 +57,9 @@ func (w *Warrant) Digest() receipt.Digest {
 	buffer = append(binary.AppendUvarint(codec.AppendString(buffer, receipt.NormalizeKind(w.Kind)), w.Quantity), w.Owner[:]...)
 	for _, attribute := range w.Attributes {
 		buffer = codec.AppendString(codec.AppendString(buffer, attribute.Name), attribute.Value)
+	}
+	if w.IsIndivisible {
+		buffer = append(buffer, indivisiblePrefix)
 	}
 	return sha256.Sum256(buffer)
 }
@@ -89,6 +97,9 @@ func (r *Request) ComputeIssuedStates(id receipt.OrderID) []receipt.State {
 			ID: receipt.DeriveID(seed, receipt.Position{Item: index}), Kind: warrant.Kind,
 			Backing: shares[index : index+1 : index+1], Owner: warrant.Owner, Controller: r.Ledger, Origin: id.Origin(),
 		}
+		if warrant.IsIndivisible {
+			states[index].Terms = &receipt.Terms{Warrant: warrant.Number}
+		}
 	}
 	return states
 }
@@ -110,12 +121,20 @@ func decodeWarrantDetails(reader *codec.Reader) WarrantDetails {
 }
 
 func (w *Warrant) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendString(w.Details().appendTo(buffer), w.Kind)
+	buffer = w.Details().appendTo(buffer)
+	if w.IsIndivisible {
+		buffer = append(buffer, indivisiblePrefix)
+	}
+	buffer = codec.AppendString(buffer, w.Kind)
 	return append(binary.AppendUvarint(buffer, w.Quantity), w.Owner[:]...)
 }
 
 func (w *Warrant) decode(reader *codec.Reader) {
 	details := decodeWarrantDetails(reader)
-	*w = Warrant{Number: details.Number, Attributes: details.Attributes, Kind: string(reader.ReadBytes()), Quantity: reader.ReadUvarint()}
+	*w = Warrant{Number: details.Number, Attributes: details.Attributes}
+	if encoded, offset := reader.Position(); offset < len(encoded) && encoded[offset] == indivisiblePrefix {
+		w.IsIndivisible = reader.ReadUint8() != 0
+	}
+	w.Kind, w.Quantity = string(reader.ReadBytes()), reader.ReadUvarint()
 	reader.ReadInto(w.Owner[:])
 }

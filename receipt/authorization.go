@@ -12,9 +12,9 @@ import (
 const (
 	// maxSigners is the authority and the operator of each issuer.
 	maxSigners = 1 + label.MaxLedgers
-	// maxOrderSigners limits the Authorizations of all inputs together. Without it, an Export could fill a delivery,
-	// and the larger Decline or Return of an honest ledger would fit in none.
-	maxOrderSigners = 4 * MaxInputs
+	// MaxOrderSigners limits the signers of all inputs together, with repetitions. Without it, an Export could fill
+	// a delivery, and the larger Decline or Return of an honest ledger would fit in none.
+	MaxOrderSigners = 2 * MaxInputs
 )
 
 // ErrUnauthorized matches every error of CheckAuthorization.
@@ -37,7 +37,7 @@ const (
 	RuleFreeze
 	// RuleReassign gives a frozen state to another owner. The authority signs, and then each issuer's operator.
 	RuleReassign
-	// RuleSeparate splits a state by issuer inside its ledger, and keeps the owner and all terms.
+	// RuleSeparate splits a state of several issuers by issuer inside its ledger, and keeps the owner and all terms.
 	// The owner, the holder or the authority signs.
 	RuleSeparate
 	ruleCount
@@ -84,7 +84,7 @@ func CheckAuthorization(header *OrderHeader, item *Item, inputIndex int, state *
 		return fmt.Errorf("%w: receipt %v has terms, but the order's header is of an earlier release", ErrUnauthorized, state.ID)
 	case header.Mode == ModeFast && rule != RuleSeparate:
 		return fmt.Errorf("%w: receipt %v has terms, but the mode is fast", ErrUnauthorized, state.ID)
-	case state.Terms.getValue().Warrant != "" && item.Type != Transfer:
+	case state.Terms.IsIndivisible() && item.Type != Transfer:
 		return fmt.Errorf("%w: receipt %v is indivisible, but the item is a %v", ErrUnauthorized, state.ID, item.Type)
 	case !rule.allowsChange(header, item, state):
 		return fmt.Errorf("%w: rule %d does not allow this %v of receipt %v", ErrUnauthorized, rule, item.Type, state.ID)
@@ -95,12 +95,12 @@ func CheckAuthorization(header *OrderHeader, item *Item, inputIndex int, state *
 }
 
 func (r Rule) allowsChange(header *OrderHeader, item *Item, state *State) bool {
-	terms, added := state.Terms, item.Terms.getValue()
-	isOnlyLocked, staysAtLedger := terms.hasLock() && !terms.hasFreeze(), header.Destination == state.Controller
+	terms, added := state.Terms, item.Terms.GetValue()
+	isOnlyLocked, staysAtLedger := terms.HasLock() && !terms.HasFreeze(), header.Destination == state.Controller
 	addsAtMostLock := item.Terms == nil || item.Type == Transfer && added == Terms{Lock: added.Lock}
 	switch r {
 	case RuleOwner:
-		return !terms.hasLock() && !terms.hasFreeze() && addsAtMostLock
+		return !terms.HasLock() && !terms.HasFreeze() && addsAtMostLock
 	case RuleExpiredLock:
 		return isOnlyLocked && terms.Lock.ExpiresAt != 0 && addsAtMostLock
 	case RuleHolder:
@@ -109,11 +109,12 @@ func (r Rule) allowsChange(header *OrderHeader, item *Item, state *State) bool {
 		return isOnlyLocked && item.Type == Split && item.Terms == nil
 	case RuleFreeze:
 		setsFreeze := added == Terms{Freeze: Freeze{Reference: added.Freeze.Reference, Since: header.Deadline}}
-		return staysAtLedger && item.Type == Transfer && item.Owner == state.Owner && (setsFreeze || item.Terms == nil && terms.hasFreeze())
+		return staysAtLedger && item.Type == Transfer && item.Owner == state.Owner && (setsFreeze || item.Terms == nil && terms.HasFreeze())
 	case RuleReassign:
-		return staysAtLedger && item.Type == Transfer && item.Terms == nil && terms.hasFreeze()
+		return staysAtLedger && item.Type == Transfer && item.Terms == nil && terms.HasFreeze()
 	default:
-		return staysAtLedger && item.keepsOwner() && item.Terms == nil && len(item.Outputs) == len(state.Backing) &&
+		// With one issuer, this would only change the ID, by which an owner could evade the holder's or the authority's orders.
+		return staysAtLedger && item.keepsOwner() && item.Terms == nil && len(state.Backing) > 1 && len(item.Outputs) == len(state.Backing) &&
 			!slices.ContainsFunc(item.Outputs, func(output Output) bool { return len(output.Backing) > 1 })
 	}
 }
@@ -121,17 +122,57 @@ func (r Rule) allowsChange(header *OrderHeader, item *Item, state *State) bool {
 // allowsSigners takes a state for which allowsChange is true.
 func (r Rule) allowsSigners(signers []PublicKey, state *State) bool {
 	switch r {
-	case RuleHolder:
-		return slices.Equal(signers, []PublicKey{state.Terms.Lock.Holder})
-	case RuleOwnerAndHolder:
-		return slices.Equal(signers, []PublicKey{state.Owner, state.Terms.Lock.Holder})
-	case RuleExpiredLock:
-		return slices.Equal(signers, []PublicKey{state.Owner})
 	case RuleReassign:
 		return len(signers) == 1+len(state.Backing)
-	default:
+	case RuleFreeze, RuleSeparate:
 		return len(signers) == 1
+	default:
+		return slices.Equal(signers, r.AppendStateSigners(make([]PublicKey, 0, 2), state))
 	}
+}
+
+// AppendStateSigners appends the signers of r that state names: its owner, its lock's holder, or both.
+// It appends none for RuleFreeze and RuleReassign, whose signers are in the manifest.
+func (r Rule) AppendStateSigners(signers []PublicKey, state *State) []PublicKey {
+	switch r {
+	case RuleFreeze, RuleReassign:
+		return signers
+	case RuleHolder:
+		return append(signers, state.Terms.GetValue().Lock.Holder)
+	case RuleOwnerAndHolder:
+		return append(signers, state.Owner, state.Terms.GetValue().Lock.Holder)
+	default:
+		return append(signers, state.Owner)
+	}
+}
+
+// Authorize sets the Authorization of each locked input, whose state is at the same index of states, to the one that
+// allows i at time now. It leaves RuleOwner where none does, so that the source rejects the order with the reason.
+func (i *Item) Authorize(states []State, now Timestamp) {
+	for index := range i.Inputs {
+		state, rule := &states[index], RuleOwner
+		switch {
+		case !state.Terms.HasLock() || state.Terms.HasFreeze():
+		case state.Terms.Lock.IsExpired(now):
+			rule = RuleExpiredLock
+		case i.Type == Transfer && i.Terms == nil:
+			rule = RuleHolder
+		case i.Type == Split:
+			rule = RuleOwnerAndHolder
+		}
+		i.Inputs[index].Authorization = nil
+		if rule != RuleOwner {
+			i.Inputs[index].Authorization = &Authorization{rule, rule.AppendStateSigners(nil, state)}
+		}
+	}
+}
+
+// HasSigner reports whether key is one of Signers.
+func (i *Input) HasSigner(key PublicKey) bool {
+	if i.Authorization == nil {
+		return key == i.Owner
+	}
+	return slices.Contains(i.Authorization.Signers, key)
 }
 
 // computeOutputTerms takes an item that CheckAuthorization has accepted, and the state of its first input.
@@ -139,7 +180,7 @@ func computeOutputTerms(item *Item, state *State) *Terms {
 	if state.Terms == nil && item.Terms == nil {
 		return nil
 	}
-	terms, added := state.Terms.getValue(), item.Terms.getValue()
+	terms, added := state.Terms.GetValue(), item.Terms.GetValue()
 	switch item.Inputs[0].GetRule() {
 	case RuleOwner, RuleHolder, RuleExpiredLock:
 		terms.Lock = added.Lock
@@ -150,10 +191,11 @@ func computeOutputTerms(item *Item, state *State) *Terms {
 	return newTerms(terms)
 }
 
-func (i *Item) countNamedSigners() (count int) {
+func (i *Item) countSigners() int {
+	count := len(i.Inputs)
 	for index := range i.Inputs {
 		if authorization := i.Inputs[index].Authorization; authorization != nil {
-			count += len(authorization.Signers)
+			count += len(authorization.Signers) - 1
 		}
 	}
 	return count

@@ -197,6 +197,21 @@ func (o *Order) HasSigner(signer PublicKey) bool {
 	return false
 }
 
+// AppendSigners appends the distinct named signers of the inputs, in order of first occurrence.
+func (o *Order) AppendSigners(signers []PublicKey) []PublicKey {
+	if len(o.Items) == 1 && len(o.Items[0].Inputs) == 1 && o.Items[0].Inputs[0].Authorization == nil {
+		return append(signers, o.Items[0].Inputs[0].Owner)
+	}
+	seen := map[PublicKey]bool{}
+	for key := range o.Signers {
+		if !seen[*key] {
+			seen[*key] = true
+			signers = append(signers, *key)
+		}
+	}
+	return signers
+}
+
 // AppendOwners appends the distinct owners of the inputs, in order of first occurrence.
 func (o *Order) AppendOwners(owners []PublicKey) []PublicKey {
 	if len(o.Items) == 1 && len(o.Items[0].Inputs) == 1 {
@@ -246,13 +261,13 @@ func (o *Order) AllowsFastMode() bool {
 func (o *Order) Validate(ledgerCount int) error { return o.validate(ledgerCount, true) }
 
 func (o *Order) validate(ledgerCount int, isComplete bool) error {
-	outputCount, namedSignerCount := 0, 0
+	outputCount, signerCount := 0, 0
 	for index := range o.Items {
 		if err := o.Items[index].validate(ledgerCount); err != nil {
 			return fmt.Errorf("%w: item %d: %w", ErrMalformedOrder, index, err)
 		}
 		outputCount += o.Items[index].OutputCount()
-		namedSignerCount += o.Items[index].countNamedSigners()
+		signerCount += o.Items[index].countSigners()
 	}
 	if err := o.validateIssuers(ledgerCount, isComplete); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformedOrder, err)
@@ -263,8 +278,8 @@ func (o *Order) validate(ledgerCount int, isComplete bool) error {
 		return fmt.Errorf("%w: input count is %d, expected 1 to %d", ErrMalformedOrder, inputCount, MaxInputs)
 	case outputCount > MaxOutputs:
 		return fmt.Errorf("%w: output count is %d, limit is %d", ErrMalformedOrder, outputCount, MaxOutputs)
-	case namedSignerCount > maxOrderSigners:
-		return fmt.Errorf("%w: the inputs name %d signers, limit is %d", ErrMalformedOrder, namedSignerCount, maxOrderSigners)
+	case signerCount > MaxOrderSigners:
+		return fmt.Errorf("%w: the inputs name %d signers, limit is %d", ErrMalformedOrder, signerCount, MaxOrderSigners)
 	case int(header.Destination) >= ledgerCount:
 		return fmt.Errorf("%w: destination is %d, expected less than %d", ErrMalformedOrder, header.Destination, ledgerCount)
 	case header.Deadline < 0:

@@ -73,7 +73,7 @@ func (s *State) Clone() State {
 // Equal reports whether all fields of s and other are equal.
 func (s *State) Equal(other *State) bool {
 	return s.ID == other.ID && s.Version == other.Version && s.Kind == other.Kind && s.Owner == other.Owner &&
-		s.Controller == other.Controller && s.Origin == other.Origin && slices.Equal(s.Backing, other.Backing) && s.Terms.getValue() == other.Terms.getValue()
+		s.Controller == other.Controller && s.Origin == other.Origin && slices.Equal(s.Backing, other.Backing) && s.Terms.GetValue() == other.Terms.GetValue()
 }
 
 // Digest returns the hash of all fields of s.

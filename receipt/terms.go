@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
@@ -22,6 +23,24 @@ const (
 	PurposeLoadOut
 )
 
+var purposeNames = [...]string{PurposePledge: "pledge", PurposeDelivery: "delivery", PurposeLoadOut: "load-out"}
+
+// String returns "pledge", "delivery" or "load-out".
+func (p LockPurpose) String() string {
+	if p < PurposePledge || p > PurposeLoadOut {
+		return fmt.Sprintf("LockPurpose(%d)", uint8(p))
+	}
+	return purposeNames[p]
+}
+
+// ParseLockPurpose is the inverse of LockPurpose.String.
+func ParseLockPurpose(name string) (LockPurpose, error) {
+	if index := slices.Index(purposeNames[:], name); index > 0 {
+		return LockPurpose(index), nil
+	}
+	return 0, fmt.Errorf("purpose is %.40q, expected pledge, delivery or load-out", name)
+}
+
 // Lock gives Holder the control of a receipt whose owner keeps the title.
 type Lock struct {
 	Holder  PublicKey   `json:"holder"`
@@ -29,6 +48,9 @@ type Lock struct {
 	// ExpiresAt is 0 for a lock without an expiry.
 	ExpiresAt Timestamp `json:"expires_at,omitzero"`
 }
+
+// IsExpired reports whether l has an expiry that is not after now.
+func (l *Lock) IsExpired(now Timestamp) bool { return l.ExpiresAt != 0 && l.ExpiresAt <= now }
 
 // Freeze is the authority's hold on a receipt.
 type Freeze struct {
@@ -53,8 +75,8 @@ const (
 	termsFlagLimit
 )
 
-// getValue returns the zero Terms for nil.
-func (t *Terms) getValue() Terms {
+// GetValue returns the zero Terms for nil.
+func (t *Terms) GetValue() Terms {
 	if t == nil {
 		return Terms{}
 	}
@@ -69,17 +91,26 @@ func newTerms(value Terms) *Terms {
 	return new(value)
 }
 
-func (t *Terms) hasLock() bool   { return t != nil && t.Lock != Lock{} }
-func (t *Terms) hasFreeze() bool { return t != nil && t.Freeze != Freeze{} }
+// HasLock reports whether t, which may be nil, has a lock. An expired lock stays until an order clears it.
+func (t *Terms) HasLock() bool { return t != nil && t.Lock != Lock{} }
+
+// HasFreeze reports whether t, which may be nil, has a freeze.
+func (t *Terms) HasFreeze() bool { return t != nil && t.Freeze != Freeze{} }
+
+// IsIndivisible reports whether t, which may be nil, has a warrant number.
+func (t *Terms) IsIndivisible() bool { return t != nil && t.Warrant != "" }
+
+// IsLockedTo reports whether t, which may be nil, has a lock of holder.
+func (t *Terms) IsLockedTo(holder PublicKey) bool { return t.HasLock() && t.Lock.Holder == holder }
 
 func (t *Terms) validate() error {
 	switch {
 	case t == nil:
 	case *t == Terms{}:
 		return errors.New("terms are present but empty")
-	case t.hasLock() && (t.Lock.Purpose < PurposePledge || t.Lock.Purpose > PurposeLoadOut || t.Lock.ExpiresAt < 0):
+	case t.HasLock() && (t.Lock.Purpose < PurposePledge || t.Lock.Purpose > PurposeLoadOut || t.Lock.ExpiresAt < 0):
 		return fmt.Errorf("lock has purpose %d and expiry %d, expected a purpose of 1 to 3 and a non-negative time", t.Lock.Purpose, t.Lock.ExpiresAt)
-	case t.hasFreeze() && (t.Freeze.Since <= 0 || !isBoundedText(t.Freeze.Reference, MaxReferenceSize)):
+	case t.HasFreeze() && (t.Freeze.Since <= 0 || !isBoundedText(t.Freeze.Reference, MaxReferenceSize)):
 		return fmt.Errorf("freeze has time %d and a reference of %d bytes, expected a positive time and up to %d bytes of UTF-8",
 			t.Freeze.Since, len(t.Freeze.Reference), MaxReferenceSize)
 	case !isBoundedText(t.Warrant, MaxWarrantNumberSize):
@@ -96,15 +127,15 @@ func isBoundedText(text string, maxSize int) bool {
 func (t *Terms) appendTo(buffer []byte) []byte {
 	flagOffset := len(buffer)
 	buffer = append(buffer, 0)
-	if t.hasLock() {
+	if t.HasLock() {
 		buffer[flagOffset] |= termsHaveLock
 		buffer = binary.BigEndian.AppendUint64(append(append(buffer, t.Lock.Holder[:]...), byte(t.Lock.Purpose)), uint64(t.Lock.ExpiresAt))
 	}
-	if t.hasFreeze() {
+	if t.HasFreeze() {
 		buffer[flagOffset] |= termsHaveFreeze
 		buffer = binary.BigEndian.AppendUint64(codec.AppendString(buffer, t.Freeze.Reference), uint64(t.Freeze.Since))
 	}
-	if t != nil && t.Warrant != "" {
+	if t.IsIndivisible() {
 		buffer[flagOffset] |= termsHaveWarrant
 		buffer = codec.AppendString(buffer, t.Warrant)
 	}

@@ -89,8 +89,8 @@ func TestNamedSignersAreBounded(t *testing.T) {
 		itemCount, signerCount int
 		cause                  string
 	}{
-		{receipt.RuleFreeze, receipt.MaxInputs, 4, ""},
-		{receipt.RuleFreeze, receipt.MaxInputs, 5, "name 5120 signers"},
+		{receipt.RuleFreeze, receipt.MaxInputs, 2, ""},
+		{receipt.RuleFreeze, receipt.MaxInputs, 3, "name 3072 signers"},
 		{receipt.RuleFreeze, 1, 0, "0 signers"},
 		{receipt.RuleFreeze, 1, 258, "258 signers"},
 		{receipt.RuleOwner, 1, 1, "rule 0"},
