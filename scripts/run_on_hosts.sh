@@ -121,15 +121,13 @@ stop_host() {
   copy_logs "$profile" "$output_directory"
 }
 
-# Equal flags give every load host the same trace, so no trace is copied between hosts.
-generate_trace_part() {
+# Equal flags give every load host the same trace. Each generates its part while it runs, so no trace is stored.
+save_trace_flags() {
   local work_directory=$1 part=$2 part_count=$3
-  local split_directory=$work_directory/split-$part
-  mkdir -p "$split_directory"
-  run_tessera bench generate "${@:4}" >"$split_directory/trace.jsonl"
-  run_tessera bench split --trace "$split_directory/trace.jsonl" --parts "$part_count" --output-directory "$split_directory" >/dev/null
-  mv "$split_directory/part-$part.jsonl" "$work_directory/"
-  rm -r "$split_directory"
+  local flags=(--part "$part" --parts "$part_count" "${@:4}")
+  run_tessera bench generate "${flags[@]}" --receipts 2000 --seconds 0 >/dev/null # Fail now if a flag is invalid.
+  mkdir -p "$work_directory"
+  printf '%s\n' "${flags[@]}" >"$work_directory/part-$part.flags"
 }
 
 run_load() {
@@ -138,8 +136,9 @@ run_load() {
   "$plan_directory/tessera" --dir "$plan_directory/profile" bench record --host "load-$part" --output "$output_directory/load-recording-$part" &
   load_recorder_pid=$!
   trap 'kill "$load_recorder_pid"' EXIT
-  run_tessera --dir "$plan_directory/profile" bench run --trace "$work_directory/part-$part.jsonl" --start-at "$start_time" \
-    --partial-result "$output_directory/result-$part" --json "${@:5}" 2>&1 >"$output_directory/report-$part.json" |
+  xargs "$plan_directory/tessera" bench generate <"$work_directory/part-$part.flags" |
+    run_tessera --dir "$plan_directory/profile" bench run --trace - --start-at "$start_time" \
+      --partial-result "$output_directory/result-$part" --json "${@:5}" 2>&1 >"$output_directory/report-$part.json" |
     tee "$output_directory/load-$part.log" >&2
 }
 
@@ -162,7 +161,7 @@ case ${1:-} in
 plan) action=create_plan argument_count=4 ;;
 start) action=start_host argument_count=5 ;;
 stop) action=stop_host argument_count=5 ;;
-trace) action=generate_trace_part argument_count=5 ;;
+trace) action=save_trace_flags argument_count=5 ;;
 load) action=run_load argument_count=6 ;;
 report) action=combine_results argument_count=3 ;;
 *) exit_with_usage ;;

@@ -32,7 +32,7 @@ func (r *runner) addIssue(t *task, operation *workload.Operation) error {
 // canBatchIssue reports whether operation is a set-up issue that waits for no other line.
 func (r *runner) canBatchIssue(operation *workload.Operation) bool {
 	return operation.Type == workload.Issue && !operation.IsTimed() && !r.hasTimedTask &&
-		r.model.findOrCreateRecord(operation.Receipt, false).lastTaskID.Load() == 0
+		r.model.findOrCreateRecord(operation.Receipt).lastTaskID.Load() == 0
 }
 
 func (r *runner) addToIssueBatch(operation *workload.Operation) error {

@@ -79,6 +79,9 @@ type Measurements struct {
 	MaxRelatedGap   time.Duration  `json:"max_related_gap_ns"`
 	lastRelatedEnd  time.Time
 
+	// CPUTime is that of the generator's process from Start to End.
+	CPUTime time.Duration `json:"cpu_ns"`
+
 	// SampledOrders is not summed over generators.
 	SampledOrders []*SampledOrder `json:"sampled_orders,omitempty"`
 
@@ -126,6 +129,7 @@ func (m *Measurements) addFailures(count int, descriptions ...string) {
 // addMeasurements adds other, which must not have started before m.
 func (m *Measurements) addMeasurements(other *Measurements) {
 	m.SetupDuration, m.End = max(m.SetupDuration, other.SetupDuration), selectLater(m.End, other.End)
+	m.CPUTime += other.CPUTime
 	m.MaxLabelEntries = max(m.MaxLabelEntries, other.MaxLabelEntries)
 	m.addFailures(other.FailedCount, other.Failures...)
 	for reason, count := range other.RetryCounts {

@@ -2,8 +2,6 @@ package loadgen
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,12 +14,7 @@ import (
 	"github.com/tevora-clearing/tessera/signing"
 )
 
-const (
-	recordsPerPage = 1024
-	// Past unconditionalPageCount, a page is added only while a quarter of the further records are in use.
-	unconditionalPageCount = 1024
-	maxKindCount           = 1 << 16
-)
+const maxKindCount = 1 << 16
 
 // owner is the key of one owner number of the trace.
 type owner struct {
@@ -138,10 +131,7 @@ func (l *appendOnlyList[Element]) getElement(index int) Element { return (*l.pub
 // model maps the trace's numbers to keys and to expected states. Only the goroutine
 // that reads the trace adds records, kinds and owners, so their maps need no lock.
 type model struct {
-	// pages holds the records of dense numbers, and sparse those of all others.
-	pages         map[int64]*[recordsPerPage]record
-	sparse        map[int64]*record
-	createdCount  int
+	recordTable
 	kinds         appendOnlyList[string]
 	kindIndexes   map[[2]string]uint16
 	owners        appendOnlyList[*owner]
@@ -152,7 +142,7 @@ type model struct {
 
 func newModel() *model {
 	return &model{
-		pages: map[int64]*[recordsPerPage]record{}, sparse: map[int64]*record{},
+		recordTable: recordTable{groups: map[int64]recordGroup{}},
 		kindIndexes: map[[2]string]uint16{}, ownerByNumber: map[int64]*owner{},
 	}
 }
@@ -179,33 +169,6 @@ func (m *model) internKind(commodity, grade string) (uint16, error) {
 		m.kinds.appendElement(strings.TrimSuffix(commodity+"/"+grade, "/"))
 	}
 	return index, nil
-}
-
-// findRecord returns the record of number, or nil.
-func (m *model) findRecord(number int64) *record {
-	if found := m.sparse[number]; found != nil {
-		return found
-	}
-	if page := m.pages[number/recordsPerPage]; page != nil {
-		return &page[number%recordsPerPage]
-	}
-	return nil
-}
-
-// findOrCreateRecord returns the record of number. isCreated says that the trace creates that receipt here.
-func (m *model) findOrCreateRecord(number int64, isCreated bool) *record {
-	if isCreated {
-		m.createdCount++
-	}
-	if found := m.findRecord(number); found != nil {
-		return found
-	}
-	if (len(m.pages)-unconditionalPageCount)*recordsPerPage < 4*(m.createdCount-len(m.sparse)) {
-		m.pages[number/recordsPerPage] = new([recordsPerPage]record)
-	} else {
-		m.sparse[number] = new(record)
-	}
-	return m.findRecord(number)
 }
 
 // retireRecord marks a receipt as consumed by ledger, redeemed or failed.
@@ -251,22 +214,6 @@ func (m *model) loadExpectation(stored *record, buffer receipt.Backing) expectat
 			Owner: holder.publicKey, Controller: stored.controller, Origin: stored.origin,
 		},
 	}
-}
-
-// listNumbers returns the numbers of all records in ascending order.
-func (m *model) listNumbers() []int64 {
-	numbers := make([]int64, 0, m.createdCount)
-	for _, pageNumber := range slices.Sorted(maps.Keys(m.pages)) {
-		page := m.pages[pageNumber]
-		for index := range page {
-			if page[index].getStatus() != recordAbsent {
-				numbers = append(numbers, pageNumber*recordsPerPage+int64(index))
-			}
-		}
-	}
-	numbers = slices.AppendSeq(numbers, maps.Keys(m.sparse))
-	slices.Sort(numbers)
-	return numbers
 }
 
 // findOwner returns the owner with publicKey, or nil. It is slow unless that is likely.

@@ -48,10 +48,10 @@ func TestModelStoresSparseNumbersInBoundedPages(t *testing.T) {
 	for index := range numbers {
 		numbers[index] = random.Int64()
 		state := receipt.State{Backing: receipt.Backing{{Quantity: uint64(numbers[index])}}}
-		stored.storeExpectation(stored.findOrCreateRecord(numbers[index], true), &expectation{state: state, owner: stored.getOwner(1)})
+		stored.storeExpectation(stored.findOrCreateRecord(numbers[index]), &expectation{state: state, owner: stored.getOwner(1)})
 	}
 	slices.Sort(numbers)
-	if !slices.Equal(stored.listNumbers(), numbers) || len(stored.pages) > 1100 {
+	if !slices.Equal(stored.listNumbers(), numbers) || len(stored.pages) > 5 {
 		t.Fatalf("model lists %d of %d numbers in %d pages", len(stored.listNumbers()), len(numbers), len(stored.pages))
 	}
 	for _, number := range numbers {

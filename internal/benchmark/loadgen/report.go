@@ -54,6 +54,9 @@ type SecondFigures struct {
 	TransferFigures
 }
 
+// periodSeconds is the length of each of Report.Periods.
+const periodSeconds = 10
+
 // Report summarizes a run. Its MaxScheduleLag covers every timed operation, and
 // its FailedOperations also the set-up and the final read.
 type Report struct {
@@ -70,6 +73,10 @@ type Report struct {
 	Operations       map[string]OperationFigures `json:"operations"`
 	Ledgers          []LedgerFigures             `json:"ledgers"`
 	Seconds          []SecondFigures             `json:"seconds"`
+	// Periods is Seconds for each periodSeconds.
+	Periods []SecondFigures `json:"periods"`
+	// ClientCores is the mean CPU usage of all generators, with their SDKs, in the timed part.
+	ClientCores float64 `json:"client_cores"`
 	// The remaining fields need Options.ExcludedLedgers. See Measurements.Unrelated.
 	Unrelated      TransferFigures `json:"unrelated,omitzero"`
 	RelatedSeconds []SecondFigures `json:"related_seconds,omitempty"`
@@ -108,6 +115,7 @@ func (m *Measurements) buildReport(state *finalState) *Report {
 		SetupSeconds: m.SetupDuration.Seconds(), ElapsedSeconds: elapsed.Seconds(), StartTime: m.Start,
 		Retries: m.RetryCounts, SetupRetries: m.SetupRetryCounts, Failures: m.Failures,
 		Operations: map[string]OperationFigures{}, Ledgers: []LedgerFigures{}, Seconds: []SecondFigures{},
+		Periods: []SecondFigures{}, ClientCores: computeRate(m.CPUTime.Seconds(), elapsed),
 	}
 	maxLag := 0.0
 	for operationType, series := range m.ByType {
@@ -127,6 +135,11 @@ func (m *Measurements) buildReport(state *finalState) *Report {
 	}
 	for second := 0; time.Duration(second)*time.Second < elapsed; second++ {
 		report.Seconds = append(report.Seconds, SecondFigures{second, m.BySecond.getSeries(second).computeFigures(time.Second)})
+		if second%periodSeconds == 0 {
+			start := m.Start.Add(time.Duration(second) * time.Second)
+			end := m.Start.Add(min(time.Duration(second+periodSeconds)*time.Second, (elapsed + time.Second - 1).Truncate(time.Second)))
+			report.Periods = append(report.Periods, SecondFigures{second, m.ComputeWindow(start, end)})
+		}
 		if len(m.RelatedBySecond) > 0 {
 			report.RelatedSeconds = append(report.RelatedSeconds, SecondFigures{second, m.RelatedBySecond.getSeries(second).computeFigures(time.Second)})
 		}
@@ -137,14 +150,22 @@ func (m *Measurements) buildReport(state *finalState) *Report {
 
 // WriteText writes the summary of r for people.
 func (r *Report) WriteText(output io.Writer) {
-	fmt.Fprintf(output, "%.0f cross-ledger transfers/s at p99 %.1f ms over %.1f s (set-up took %.1f s)\n\n",
-		r.TransfersPerSecond, r.TransferLatency.P99, r.ElapsedSeconds, r.SetupSeconds)
+	fmt.Fprintf(output, "%.0f cross-ledger transfers/s at p99 %.1f ms over %.1f s (set-up took %.1f s); the client used %.2f cores\n\n",
+		r.TransfersPerSecond, r.TransferLatency.P99, r.ElapsedSeconds, r.SetupSeconds, r.ClientCores)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "OPERATION\tCOUNT\tPER SECOND\tP50 MS\tP99 MS\tMAX MS\tMAX LAG MS\tFAILED")
 	for _, operationType := range slices.Sorted(maps.Keys(r.Operations)) {
 		figures := r.Operations[operationType]
 		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%d\n", operationType, figures.Count, figures.PerSecond,
 			figures.Latency.P50, figures.Latency.P99, figures.Latency.Max, figures.MaxScheduleLag, figures.FailedOperations)
+	}
+	if len(r.Periods) > 1 {
+		fmt.Fprintln(table, "\nFROM SECOND\tTRANSFERS\tPER SECOND\tP50 MS\tP99 MS\tMAX MS\tMAX LAG MS\tFAILED")
+		for _, period := range r.Periods {
+			latency := period.TransferLatency
+			fmt.Fprintf(table, "%d\t%d\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%d\n", period.Second, period.TransferCount, period.TransfersPerSecond,
+				latency.P50, latency.P99, latency.Max, period.MaxScheduleLag, period.FailedOperations)
+		}
 	}
 	_ = table.Flush() // The caller's buffer keeps a write error.
 	if len(r.RelatedSeconds) > 0 {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
+	"github.com/tevora-clearing/tessera/internal/replica/sharedmachine"
 	"github.com/tevora-clearing/tessera/label"
 )
 
@@ -34,7 +35,8 @@ const (
 type scheduler struct {
 	ready readyQueue
 	// clockOrigin changes only while no task runs.
-	clockOrigin time.Time
+	clockOrigin  time.Time
+	setupCPUTime time.Duration
 
 	// Only the goroutine that reads the trace uses these fields.
 	upcoming     []*task // sorted by scheduled time
@@ -178,7 +180,7 @@ func (r *runner) startClock() {
 	r.mutex.Lock()
 	r.measurements.SetupRetryCounts = maps.Clone(r.measurements.RetryCounts)
 	r.mutex.Unlock()
-	r.clockOrigin = time.Now()
+	r.clockOrigin, r.setupCPUTime = time.Now(), sharedmachine.ReadCPUTime()
 	r.measurements.SetupDuration, r.measurements.Start, r.measurements.End = setupDuration, r.clockOrigin, r.clockOrigin
 }
 
@@ -210,6 +212,7 @@ func (r *runner) drainSchedule() {
 	if !r.hasTimedTask {
 		r.startClock()
 	}
+	r.measurements.CPUTime = sharedmachine.ReadCPUTime() - r.setupCPUTime
 }
 
 func (s *scheduler) releaseTask(due *task) {

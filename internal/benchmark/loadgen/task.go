@@ -101,8 +101,8 @@ func (r *runner) addReceipts(t *task, operation *workload.Operation) error {
 	t.numbers = operation.AppendInputs(t.numbers)
 	t.inputCount = len(t.numbers) - firstIndex
 	t.numbers = operation.AppendCreated(t.numbers)
-	for index, number := range t.numbers[firstIndex:] {
-		t.records = append(t.records, r.model.findOrCreateRecord(number, index >= t.inputCount))
+	for _, number := range t.numbers[firstIndex:] {
+		t.records = append(t.records, r.model.findOrCreateRecord(number))
 	}
 	switch {
 	case operation.Type == workload.Issue:

@@ -2,8 +2,6 @@ package workload
 
 import (
 	"bufio"
-	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -11,9 +9,6 @@ import (
 	"slices"
 	"sort"
 	"strconv"
-
-	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // Parameters of the standard workload.
@@ -36,77 +31,6 @@ const (
 var kinds = [...]string{
 	`,"commodity":"copper","grade":"A"`, `,"commodity":"aluminium","grade":"P1020"`,
 	`,"commodity":"zinc","grade":"SHG"`, `,"commodity":"nickel","grade":"Class1"`,
-}
-
-// ErrInvalidWorkload matches the errors of Parameters.Validate.
-var ErrInvalidWorkload = errors.New("invalid workload")
-
-// Parameters sets the size of the standard workload.
-type Parameters struct {
-	LedgerCount int
-	// ReceiptCount is the number of issued receipts. If the merges consume more
-	// than half of them, the excess is issued in addition.
-	ReceiptCount int
-	// Rate is the number of transfers per second, without those of merged receipts.
-	Rate    int
-	Seconds int
-	Seed    uint64
-	// BasketSize, if above 1, is the number of receipts that each transfer moves.
-	BasketSize int
-	// IssuerCount, if above 1, makes each hot receipt a merge of that many issuers' receipts.
-	IssuerCount int
-
-	// hotBasketCount, unless zero, replaces the size of the hot set that ReceiptCount gives.
-	hotBasketCount int
-}
-
-func (w Parameters) countMerges() int { return w.Rate * w.Seconds / transfersPerMerge }
-
-// countBaskets returns the number of baskets that transfers draw from, and how many of them are hot.
-func (w Parameters) countBaskets() (total, hot int) {
-	total = (w.ReceiptCount - min(w.countMerges()*mergeInputCount, w.ReceiptCount/2)) / max(w.BasketSize, 1)
-	return total, cmp.Or(w.hotBasketCount, max(total/hotReceiptDivisor, 1))
-}
-
-// countReceipts includes the inputs of the merges.
-func (w Parameters) countReceipts(basketCount int) int {
-	return basketCount*max(w.BasketSize, 1) + w.countMerges()*mergeInputCount
-}
-
-// ReduceColdSet returns the workload for a network that already holds ReceiptCount
-// receipts. It has the same hot set, and one cold receipt for each cold transfer.
-func (w Parameters) ReduceColdSet() Parameters {
-	_, w.hotBasketCount = w.countBaskets()
-	coldBasketCount := max(int(float64(w.Rate*w.Seconds)*(1-hotOperationFraction)), minBasketCount)
-	w.ReceiptCount = min(w.ReceiptCount, w.countReceipts(w.hotBasketCount+coldBasketCount))
-	return w
-}
-
-// ExpandHotSet returns the workload with at least hotBasketCount hot baskets. A receipt has one
-// transfer at a time, so the hot set divided by the latency limits the rate.
-func (w Parameters) ExpandHotSet(hotBasketCount int) Parameters {
-	totalCount, previousCount := w.countBaskets()
-	w.hotBasketCount = max(previousCount, hotBasketCount)
-	w.ReceiptCount = w.countReceipts(totalCount - previousCount + w.hotBasketCount)
-	return w
-}
-
-// Validate checks the ranges of w's fields.
-func (w Parameters) Validate() error {
-	switch {
-	case w.LedgerCount < 2 || w.LedgerCount > label.MaxLedgers:
-		return fmt.Errorf("%w: ledgers is %d, expected 2 to %d", ErrInvalidWorkload, w.LedgerCount, label.MaxLedgers)
-	case w.BasketSize < 0 || w.BasketSize > receipt.MaxInputs:
-		return fmt.Errorf("%w: basket size is %d, expected 1 to %d", ErrInvalidWorkload, w.BasketSize, receipt.MaxInputs)
-	case w.IssuerCount < 0 || w.IssuerCount >= w.LedgerCount:
-		return fmt.Errorf("%w: issuers is %d, expected 1 to %d", ErrInvalidWorkload, w.IssuerCount, w.LedgerCount-1)
-	case w.ReceiptCount < minBasketCount*max(w.BasketSize, 1) || w.ReceiptCount > maxGeneratedCount:
-		return fmt.Errorf("%w: receipts is %d, expected %d to %d", ErrInvalidWorkload, w.ReceiptCount, minBasketCount*max(w.BasketSize, 1), maxGeneratedCount)
-	case w.Rate < 0 || w.Seconds < 0 || float64(w.Rate)*float64(w.Seconds) > maxGeneratedCount:
-		return fmt.Errorf("%w: rate is %d and seconds is %d, expected non-negative values with a product of at most %d",
-			ErrInvalidWorkload, w.Rate, w.Seconds, maxGeneratedCount)
-	}
-	return nil
 }
 
 // zipfDistribution holds the cumulative weights of the ranks.
@@ -134,6 +58,7 @@ type followUp struct {
 	receipt        int
 	ledger         int
 	hopCount       int
+	firstInput     int // of the merge
 }
 
 type generator struct {
@@ -146,8 +71,12 @@ type generator struct {
 	hot, cold      receiptPool
 	issuers        []int
 	nextMergeInput int
-	nextReceipt    int
-	followUps      []followUp // in time order, because all have the same delay
+	// firstHotOutput is the output of the first merge of the set-up. All later numbers in the pools are such outputs.
+	firstHotOutput int
+	// isSkipping is set while the lines belong to another part.
+	isSkipping  bool
+	nextReceipt int
+	followUps   []followUp // in time order, because all have the same delay
 }
 
 // Generate writes the standard workload to output. Equal workloads give equal traces.
@@ -158,7 +87,7 @@ func Generate(output io.Writer, workload Parameters) error {
 	workload.BasketSize = max(workload.BasketSize, 1)
 	g := &generator{
 		Parameters: workload,
-		output:     bufio.NewWriterSize(output, 1<<18),
+		output:     bufio.NewWriterSize(output, 1<<16),
 		random:     rand.New(rand.NewPCG(workload.Seed, 0)),
 		ledgers:    newZipfDistribution(workload.LedgerCount, ledgerExponent),
 		owners:     newZipfDistribution(ownerCount, ownerExponent),
@@ -170,8 +99,23 @@ func Generate(output io.Writer, workload Parameters) error {
 	return g.output.Flush()
 }
 
+// selectGroup applies to the following lines, whose receipts all descend from the issues that start at firstIssued.
+func (g *generator) selectGroup(firstIssued int) {
+	g.isSkipping = g.PartCount > 1 && selectPart(int64(firstIssued), g.PartCount) != g.Part
+}
+
+// selectBasket is selectGroup for a number of a receiptPool.
+func (g *generator) selectBasket(first int) {
+	if first >= g.firstHotOutput {
+		first = (first - g.firstHotOutput) * g.IssuerCount
+	}
+	g.selectGroup(first)
+}
+
 func (g *generator) printf(format string, arguments ...any) {
-	_, g.err = fmt.Fprintf(g.output, format, arguments...)
+	if !g.isSkipping {
+		_, g.err = fmt.Fprintf(g.output, format, arguments...)
+	}
 }
 
 // writeSetup numbers the hot receipts first, then the cold ones, and then the inputs of merges.
@@ -191,8 +135,10 @@ func (g *generator) writeSetup() {
 	for range g.countMerges() {
 		g.writeIssues(mergeInputCount, min(mergeInputCount, g.LedgerCount))
 	}
+	g.firstHotOutput = g.nextReceipt
 	for index, destination := range hotDestinations {
 		first := index * g.BasketSize
+		g.selectGroup(first * issuerCount)
 		if issuerCount == 1 {
 			g.writeTransfer(Absent, first, g.BasketSize, destination)
 		} else {
@@ -212,14 +158,15 @@ func (g *generator) writeIssues(count, issuerCount int) []int {
 		g.issuers = append(g.issuers, g.drawLedgerExcept(g.issuers...))
 	}
 	owner, kind := g.owners.drawRank(g.random), kinds[g.random.IntN(len(kinds))]
-	for index := range count {
+	g.selectGroup(g.nextReceipt)
+	for index := 0; index < count && !g.isSkipping; index++ {
 		// Most lines are issues, and fmt is several times slower.
-		line := appendField(g.output.AvailableBuffer(), `{"op":"issue","receipt":`, g.nextReceipt)
+		line := appendField(g.output.AvailableBuffer(), `{"op":"issue","receipt":`, g.nextReceipt+index)
 		line = appendField(appendField(line, `,"ledger":`, g.issuers[index%issuerCount]), `,"owner":`, owner)
 		line = appendField(append(line, kind...), `,"quantity_g":`, lotGrams)
 		_, g.err = g.output.Write(append(line, "}\n"...))
-		g.nextReceipt++
 	}
+	g.nextReceipt += count
 	return g.issuers
 }
 
@@ -229,6 +176,9 @@ func appendField(line []byte, prefix string, value int) []byte {
 
 // writeOrder writes a transfer or merge of count consecutive receipts, whose last field is lastField.
 func (g *generator) writeOrder(now int64, operationType string, first, count, destination int, lastField string, lastValue int) {
+	if g.isSkipping {
+		return
+	}
 	line := append(g.output.AvailableBuffer(), '{')
 	if now != Absent {
 		line = append(appendField(line, `"at_us":`, int(now)), ',')
@@ -249,28 +199,34 @@ func (g *generator) writeMerge(now int64, first, count, destination int) {
 	g.nextReceipt++
 }
 
-// writeTimedOperations draws the times within each second uniformly, which is a
-// Poisson process conditioned on the exact rate.
+// writeTimedOperations draws the times within each second uniformly, which is a Poisson process conditioned on
+// the exact rate. It uses a counting sort, because a pause for a comparison sort would delay the reader of a pipe.
 func (g *generator) writeTimedOperations() {
-	offsets := make([]int64, g.Rate)
+	countByOffset := make([]uint32, 1e6)
 	transferCount := 0
 	for second := 0; second < g.Seconds && g.err == nil; second++ {
-		for index := range offsets {
-			offsets[index] = g.random.Int64N(1e6)
+		rate := g.computeRate(second)
+		for range rate {
+			countByOffset[g.random.Int64N(1e6)]++
 		}
-		slices.Sort(offsets)
-		for _, offset := range offsets {
-			now := int64(second)*1e6 + offset
-			g.writeFollowUps(now)
-			g.writePooledTransfer(now)
-			transferCount++
-			if transferCount%transfersPerRead == 0 {
-				g.writeRead(now)
-			}
-			if transferCount%transfersPerMerge == 0 {
-				g.writeTimedMerge(now)
+		for offset, lastCount := 0, transferCount+rate; transferCount < lastCount; offset++ {
+			for ; countByOffset[offset] > 0; countByOffset[offset]-- {
+				transferCount++
+				g.writeOperations(int64(second)*1e6+int64(offset), transferCount)
 			}
 		}
+	}
+}
+
+// writeOperations writes the transfer with number transferCount, and the other operations that are due with it.
+func (g *generator) writeOperations(now int64, transferCount int) {
+	g.writeFollowUps(now)
+	g.writePooledTransfer(now)
+	if transferCount%transfersPerRead == 0 {
+		g.writeRead(now)
+	}
+	if transferCount%transfersPerMerge == 0 {
+		g.writeTimedMerge(now)
 	}
 }
 
@@ -301,17 +257,20 @@ func (g *generator) writePooledTransfer(now int64) {
 	pool[source][index] = pool[source][lastIndex]
 	pool[source] = pool[source][:lastIndex]
 	pool[destination] = append(pool[destination], number)
+	g.selectBasket(int(number))
 	g.writeTransfer(now, int(number), g.BasketSize, destination)
 }
 
 func (g *generator) writeRead(now int64) {
 	pool, source, index, _ := g.drawMove()
+	g.selectBasket(int(pool[source][index]))
 	g.printf(`{"at_us":%d,"op":"read","receipt":%d}`+"\n", now, pool[source][index])
 }
 
 func (g *generator) writeTimedMerge(now int64) {
 	destination := g.ledgers.drawRank(g.random)
-	g.followUps = append(g.followUps, followUp{atMicroseconds: now + followUpMicroseconds, receipt: g.nextReceipt, ledger: destination})
+	g.followUps = append(g.followUps, followUp{atMicroseconds: now + followUpMicroseconds, receipt: g.nextReceipt, ledger: destination, firstInput: g.nextMergeInput})
+	g.selectGroup(g.nextMergeInput)
 	g.writeMerge(now, g.nextMergeInput, mergeInputCount, destination)
 	g.nextMergeInput += mergeInputCount
 }
@@ -320,6 +279,7 @@ func (g *generator) writeFollowUps(now int64) {
 	for len(g.followUps) > 0 && g.followUps[0].atMicroseconds <= now {
 		next := g.followUps[0]
 		g.followUps = g.followUps[1:]
+		g.selectGroup(next.firstInput)
 		if next.hopCount == mergedHopCount {
 			g.writeSplit(next.atMicroseconds, next.receipt)
 			continue

@@ -26,15 +26,18 @@ func Partition(input io.ReadSeeker, outputs []io.Writer) error {
 		writers[index] = bufio.NewWriterSize(output, 1<<18)
 	}
 	err = scanOperations(input, func(numbers []int64, line []byte) error {
-		// Multiplicative hashing, because the roots of merge groups share a stride.
-		hash := uint64(components.findRoot(numbers[0])) * 0x9e3779b97f4a7c15 >> 32
-		_, err := fmt.Fprintf(writers[hash%uint64(len(writers))], "%s\n", line)
+		_, err := fmt.Fprintf(writers[selectPart(components.findRoot(numbers[0]), len(writers))], "%s\n", line)
 		return err
 	})
 	for _, writer := range writers {
 		err = errors.Join(err, writer.Flush())
 	}
 	return err
+}
+
+// selectPart uses multiplicative hashing, because the roots of merge groups share a stride.
+func selectPart(root int64, partCount int) int {
+	return int(uint64(root) * 0x9e3779b97f4a7c15 >> 32 % uint64(partCount))
 }
 
 // scanOperations calls visit with the receipt numbers and the text of each line.

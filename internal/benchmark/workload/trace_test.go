@@ -121,6 +121,39 @@ func TestPartitionGivesValidTraces(t *testing.T) {
 	}
 }
 
+func TestGeneratedPartEqualsThatOfPartition(t *testing.T) {
+	for _, issuerCount := range []int{1, 3} {
+		whole := parameters
+		whole.IssuerCount = issuerCount
+		var parts [3]bytes.Buffer
+		if err := workload.Partition(bytes.NewReader(generateTrace(t, whole)), []io.Writer{&parts[0], &parts[1], &parts[2]}); err != nil {
+			t.Fatal(err)
+		}
+		for index := range parts {
+			part := whole
+			part.Part, part.PartCount = index, len(parts)
+			if !bytes.Equal(generateTrace(t, part), parts[index].Bytes()) {
+				t.Errorf("part %d with %d issuers differs from the output of Partition", index, issuerCount)
+			}
+		}
+	}
+}
+
+func TestRateStepRaisesRate(t *testing.T) {
+	encoded := generateTrace(t, workload.Parameters{LedgerCount: 12, ReceiptCount: 10_000, Rate: 200, RateStep: 400, StepSeconds: 2, Seconds: 5})
+	replayTrace(t, encoded)
+	var readCounts [5]int
+	reader := workload.NewReader(bytes.NewReader(encoded))
+	for operation := new(workload.Operation); reader.ReadOperation(operation) == nil; {
+		if operation.Type == workload.Read {
+			readCounts[operation.AtMicroseconds/1e6]++
+		}
+	}
+	if expected := [5]int{100, 100, 300, 300, 500}; readCounts != expected {
+		t.Errorf("reads per second are %v, expected %v", readCounts, expected)
+	}
+}
+
 func TestReaderNamesLineAndCause(t *testing.T) {
 	for line, cause := range map[string]string{
 		`{"op":"move"}`:                    `op is "move"`,

@@ -16,8 +16,8 @@ var hasCPUQuota = sync.OnceValue(func() bool {
 	return runtime.GOMAXPROCS(threadCount) < runtime.NumCPU()
 })
 
-// readCPUTimes returns zero times under a quota, which may forbid the use of idle CPUs.
-func readCPUTimes() (times cpuTimes) {
+// ReadCPUTimes returns zero times under a quota, which may forbid the use of idle CPUs.
+func ReadCPUTimes() (times cpuTimes) {
 	var allowed unix.CPUSet
 	proc, err := procfs.NewDefaultFS()
 	if err != nil || hasCPUQuota() || unix.SchedGetaffinity(0, &allowed) != nil {

@@ -2,4 +2,4 @@
 
 package sharedmachine
 
-func readCPUTimes() cpuTimes { return cpuTimes{} }
+func ReadCPUTimes() cpuTimes { return cpuTimes{} }

@@ -9,7 +9,7 @@ const shortageIdleRatio = 0.15
 // NewShortageDetector returns a function that reports whether the machine is known to be
 // short of CPU time. One goroutine at a time may call it.
 func NewShortageDetector() func() bool {
-	sampler := idleSampler{readTimes: readCPUTimes}
+	sampler := idleSampler{readTimes: ReadCPUTimes}
 	return func() bool {
 		idleRatio := sampler.getIdleRatio(time.Now())
 		return idleRatio > 0 && idleRatio < shortageIdleRatio

@@ -49,7 +49,7 @@ type threadGovernor struct {
 }
 
 func newThreadGovernor() *threadGovernor {
-	return &threadGovernor{maxThreadCount: runtime.GOMAXPROCS(0), sampleTime: time.Now(), sampleCPUTime: readCPUTime(), baseNiceValue: readNiceValue()}
+	return &threadGovernor{maxThreadCount: runtime.GOMAXPROCS(0), sampleTime: time.Now(), sampleCPUTime: ReadCPUTime(), baseNiceValue: readNiceValue()}
 }
 
 // adjustThreads is cheap enough to call in every round.
@@ -95,7 +95,7 @@ func (g *threadGovernor) isLongTask(now time.Time) bool {
 }
 
 func (g *threadGovernor) sampleUsage(now time.Time) {
-	cpuTime := readCPUTime()
+	cpuTime := ReadCPUTime()
 	g.recordUsage(float64(cpuTime-g.sampleCPUTime) / float64(now.Sub(g.sampleTime)))
 	g.sampleTime, g.sampleCPUTime = now, cpuTime
 }
@@ -116,7 +116,8 @@ func (g *threadGovernor) chooseNiceSteps() int {
 	return min(int(niceStepsPerDoubling*math.Log2(max(g.peakCores/priorityCores, 1))), maxNiceSteps)
 }
 
-func readCPUTime() time.Duration {
+// ReadCPUTime returns the user and system time of this process.
+func ReadCPUTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -22,7 +22,7 @@ type Tuner struct {
 // NewTuner returns the Tuner of this process.
 func NewTuner() *Tuner {
 	heapsize.ApplyPolicy(heapPolicy)
-	return &Tuner{threads: newThreadGovernor(), idle: idleSampler{readTimes: readCPUTimes}}
+	return &Tuner{threads: newThreadGovernor(), idle: idleSampler{readTimes: ReadCPUTimes}}
 }
 
 // AdjustThreads sets the number and priority of threads. It is cheap enough to call in every round.
