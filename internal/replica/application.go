@@ -79,13 +79,15 @@ func (a application) ExecuteBlock(block *consensus.Block) proof.Header {
 	return a.engine.ExecuteBlock(block, inputs)
 }
 
+func (a application) CanExecuteBlock() bool { return !a.engine.HasUncommittedBlock() }
+
 func (a application) RevertBlock() { a.engine.RevertBlock() }
 
 func (a application) CommitBlock(block *consensus.Block, certified *proof.CertifiedHeader) (progress consensus.Progress) {
-	result, now := a.engine.Uncommitted(), a.loop.Now()
+	result, now := a.engine.GetOldestUncommitted(), a.loop.Now()
 	inputs, events := result.Inputs, result.Events
 	a.traceCommit(block, result)
-	a.pool.MarkCommitted(a.engine.Ledger().ListExecutedRequests(inputs.Requests))
+	a.pool.MarkCommitted(result.ExecutedRequests)
 	progress.QuotaCount = a.monitor.RecordBlock(now, inputs.Deliveries)
 	a.chargeReserve(block, inputs)
 	events.SetCertifiedHeader(certified)
@@ -105,6 +107,7 @@ func (a application) CommitBlock(block *consensus.Block, certified *proof.Certif
 	a.queries.RecordActivity(block.Height, result.OwnerKeys)
 	a.watches.HandleCommit(events)
 	a.pool.RemoveCommitted()
+	result.ReadPoint.Resolve(true)
 	// Consensus may execute the next block before it returns to Advance.
 	a.queries.ServeDeferred()
 	a.detector.HandleCommit(inputs.Deliveries)

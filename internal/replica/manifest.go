@@ -22,8 +22,7 @@ type manifestPair struct{ committed, local *proof.Manifest }
 
 // adoptManifest requires the later of the two manifests to be an update of the earlier one.
 func (r *Replica) adoptManifest() {
-	state := r.engine.Ledger()
-	pair := manifestPair{state.Manifest(), r.config.Keyring.Manifest()}
+	pair := manifestPair{r.engine.CommittedSummary().Manifest, r.config.Keyring.Manifest()}
 	if pair == r.comparedManifests {
 		return
 	}
@@ -38,7 +37,7 @@ func (r *Replica) adoptManifest() {
 			r.loop.Logger().Error("the committed manifest conflicts with the local one", "error", err)
 		}
 	case pair.committed.Digest() != pair.local.Digest():
-		if err := state.CheckManifestUpdate(pair.local); err != nil {
+		if err := pair.committed.CheckUpdate(pair.local); err != nil {
 			r.loop.Halt(&ManifestConflictError{pair.committed, err})
 		}
 	}

@@ -263,12 +263,12 @@ func (r *Replica) checkStorage() error {
 	if err != nil || r.config.CheckStorage == nil {
 		return err
 	}
-	return r.config.CheckStorage(r.engine.Tables().SizeBytes())
+	return r.config.CheckStorage(r.engine.CommittedSummary().StateBytes)
 }
 
 // adoptState updates what is derived from replicated state, after a commit or a snapshot's installation.
 func (r *Replica) adoptState() {
-	r.committedAt, r.ledgerTimer, r.ledgerTimerDueAt = r.loop.Now(), r.engine.GetNextTimer(), clock.Never
+	r.committedAt, r.ledgerTimer, r.ledgerTimerDueAt = r.loop.Now(), r.engine.CommittedSummary().NextTimer, clock.Never
 	r.updateLedgerTimer()
 	r.adoptManifest()
 	if r.engine.CommittedHeight() > 0 {

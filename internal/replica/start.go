@@ -26,6 +26,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/watch"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // New loads the latest snapshot from store, replays the committed blocks after
@@ -41,19 +42,21 @@ func New(config Config, host Host, store Store, now clock.Reading) (*Replica, er
 			TombstoneMemoryBytes: options.TombstoneMemoryBytes, ParkedStepMemoryBytes: options.ParkedStepMemoryBytes,
 		},
 		Verifier: config.Verifier, Tables: config.Tables, Channel: options.Channel, NewExecutor: config.NewExecutor,
-		AfterCommit: func(inputs *execution.Inputs) {
-			r.heads.RecordDeliveries(inputs.Deliveries)
+		AfterCommit: func(result *execution.Result) {
+			r.heads.RecordDeliveries(result.Inputs.Deliveries)
 			r.adoptState()
 			r.snapshotter.HandleCommit()
 		},
+		MayTakeSnapshot: func(parentTime, time receipt.Timestamp) bool { return r.snapshotter.StartsWindow(parentTime, time) },
 	})
 	r.endpoint = channel.NewEndpoint(channel.Config{
 		ID: config.ID, Keyring: config.Keyring, State: r.engine.Channels(),
 		FrameKind: FrameDelivery, Send: r.sendDelivery, RunParallel: host.RunParallel, WallTime: r.loop.WallTime,
 	})
 	r.snapshotter = statesync.NewSnapshotter(r.loop, statesync.SnapshotterConfig{
-		Source: r.engine, Store: store, Keyring: config.Keyring, GetOldestNeededHeight: r.engine.Ledger().OldestNeededHeight, SaveHeads: r.heads.Save,
-		IsDiskCongested: config.IsDiskCongested, GetIdleCPURatio: config.GetIdleCPURatio, Options: options.Snapshot,
+		Source: r.engine, Store: store, Keyring: config.Keyring, SaveHeads: r.heads.Save,
+		GetOldestNeededHeight: func() uint64 { return r.engine.CommittedSummary().OldestNeededHeight },
+		IsDiskCongested:       config.IsDiskCongested, GetIdleCPURatio: config.GetIdleCPURatio, Options: options.Snapshot,
 	})
 	r.loader = statesync.NewLoader(r.loop, statesync.LoaderConfig{
 		Target: r.engine, Store: store, Snapshotter: r.snapshotter, Keyring: config.Keyring, Verifier: config.Verifier, Signer: config.Signer,

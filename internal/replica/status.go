@@ -64,7 +64,7 @@ func (r *Replica) Status() Status {
 		Ready: true, Leader: r.core.IsLeader(), Recovering: r.core.IsRecovering(), View: r.core.View(),
 		Height: r.engine.CommittedHeight(), BlockTime: r.engine.CommittedTime(),
 		PendingRequests: r.pool.Len(), PendingBytes: r.sessions.PendingBytes(),
-		StateBytes: r.engine.Tables().SizeBytes(), BinaryVersion: r.config.BinaryVersion, RulesVersion: r.engine.RulesVersion(),
+		StateBytes: r.engine.CommittedSummary().StateBytes, BinaryVersion: r.config.BinaryVersion, RulesVersion: r.engine.RulesVersion(),
 		Counters: r.counters, Consensus: r.core.Counters(), Channel: r.endpoint.Counters, OversizedIssuers: r.detector.OversizedIssuers(),
 		LimitedIssuers: r.memoryGuard.LimitedIssuers(),
 	}

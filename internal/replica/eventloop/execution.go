@@ -50,6 +50,15 @@ func (l *Loop) RunWithTables(sizeBytes int, event func()) {
 	}
 }
 
+// ReadTables calls read between two blocks, possibly on the thread of the execute stage, and then done on the event loop.
+// Reads keep their order, and done precedes the commit of each block that is executed after its read.
+func (l *Loop) ReadTables(read, done func()) {
+	l.RunWithTables(0, func() {
+		read()
+		done()
+	})
+}
+
 // DefersEvents reports whether RunWithTables would leave its event to RunDeferredEvents.
 func (l *Loop) DefersEvents() bool { return l.IsExecuting() || len(l.execution.deferred) > 0 }
 

@@ -10,13 +10,13 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/channel"
 	"github.com/tevora-clearing/tessera/internal/replica/compaction"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/gossip"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/legacy"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // Result collects the output of an executed block.
@@ -27,10 +27,17 @@ type Result struct {
 	DisputeCount uint64
 	// OwnerKeys is the result of ledger.Ledger.CopyOwnerKeys.
 	OwnerKeys []uint64
+	// ExecutedRequests is the result of ledger.Ledger.ListExecutedRequests.
+	ExecutedRequests []ledger.PreparedRequest
+	Summary          *Summary
+	ReadPoint        *eventloop.ReadPoint
 
-	time      receipt.Timestamp
-	channels  *channel.State
-	indexKeys []uint64
+	// parentSummary and parentReadPoint return to use if the block is reverted.
+	parentSummary   *Summary
+	parentReadPoint *eventloop.ReadPoint
+	isBarrier       bool
+	channels        *channel.State
+	indexKeys       []uint64
 }
 
 // SendMessage implements ledger.Output.
@@ -54,32 +61,37 @@ func (r *Result) ListIndexKeys() []uint64 {
 	return gossip.AppendIndexKeys(r.indexKeys, r.Inputs.Deliveries)
 }
 
-// ExecuteBlock applies block, whose payload decodes to inputs, in a new transaction and returns its header.
+// ExecuteBlock applies block, whose payload decodes to inputs, after the last executed one and returns its header. It needs the tables.
 func (e *Engine) ExecuteBlock(block *consensus.Block, inputs *Inputs) proof.Header {
 	if errors.Is(inputs.parseErr, ledger.ErrUnknownRulesVersion) {
 		// VerifyPayload refuses such a proposal, so a quorum of other replicas has accepted this one.
 		e.loop.Halt(fmt.Errorf("block at height %d: %w", block.Height, inputs.parseErr))
 	}
+	e.commitSavepoints()
+	parent := e.executedSummary
 	header := proof.Header{
 		Network: e.config.Ledger.Genesis.Network, Ledger: e.config.Ledger.ID, Epoch: e.ledger.KeyEpoch(),
-		Height: block.Height, Parent: block.Parent, Time: block.Time, InputsDigest: block.Hash(),
+		Height: block.Height, Time: block.Time, InputsDigest: block.Hash(),
+	}
+	if parent.Header.Height > 0 {
+		header.Parent = parent.Header.Hash()
 	}
 	events := &blockdata.Events{Encoded: make([]byte, 0, len(block.Payload)/2)}
 	e.executed = &Result{
-		Inputs: inputs, Events: events, time: block.Time, channels: e.channels, indexKeys: make([]uint64, 0, len(block.Payload)/64),
+		Inputs: inputs, Events: events, channels: e.channels, indexKeys: make([]uint64, 0, len(block.Payload)/64),
 	}
 
-	rulesVersion := max(e.rulesVersion, inputs.RulesVersion)
+	rulesVersion := max(parent.RulesVersion, inputs.RulesVersion)
 	if legacy.UsesFormatVersion1(rulesVersion) {
 		e.tables.BeginVersion1()
 	} else {
 		e.tables.Begin()
 	}
-	e.channels.BeginBlock(&e.committed.Header, block.Time)
-	if legacy.HasHeartbeats(e.rulesVersion) {
-		e.channels.ExcludeOutage(e.CommittedTime())
+	e.channels.BeginBlock(&parent.Header, block.Time)
+	if legacy.HasHeartbeats(parent.RulesVersion) {
+		e.channels.ExcludeOutage(parent.Header.Time)
 	}
-	if e.isLegacyBlock(inputs) {
+	if isLegacyBlock(parent, inputs) {
 		e.executeLegacyBlock(block, inputs)
 	} else {
 		e.prepareBatches(inputs, func() {
@@ -105,15 +117,8 @@ func (e *Engine) ExecuteBlock(block *consensus.Block, inputs *Inputs) proof.Head
 	if contents != nil {
 		contents.StoreIn(&header)
 	}
+	e.finishBlock(&header, rulesVersion)
 	return header
-}
-
-// GetNextTimer returns the earliest block time at which a block without inputs is due, or receipt.Never.
-func (e *Engine) GetNextTimer() receipt.Timestamp {
-	if e.NeedsUpgrade() {
-		return e.CommittedTime()
-	}
-	return min(e.ledger.NextTimer(), e.channels.GetNextHeartbeatTime(e.CommittedTime()))
 }
 
 // applyDeliveries advances the channels and returns the batches that no earlier delivery had.
@@ -126,39 +131,4 @@ func (e *Engine) applyDeliveries(inputs *Inputs) []ledger.PreparedBatch {
 		batches = append(batches, inputs.Batches[end-newCount:end]...)
 	}
 	return batches
-}
-
-// RevertBlock undoes the last ExecuteBlock.
-func (e *Engine) RevertBlock() {
-	e.tables.Rollback()
-	e.executed = nil
-}
-
-// CommitBlock makes the executed block final. Its Events must have their certified header.
-// A failure halts the loop.
-func (e *Engine) CommitBlock() {
-	events, inputs := e.executed.Events, e.executed.Inputs
-	e.executed = nil
-	e.loop.Halt(e.tables.Commit())
-	if e.loop.Err() != nil {
-		return
-	}
-	e.committed = events.Certified
-	e.setRulesVersion(max(e.rulesVersion, inputs.RulesVersion))
-	if e.ledger.KeyEpoch() != e.committed.Header.Epoch {
-		e.loop.Halt(e.learnOwnKeys(events))
-	}
-	e.config.AfterCommit(inputs)
-}
-
-func (e *Engine) learnOwnKeys(events *blockdata.Events) error {
-	for index, event := range events.List {
-		if kind, _, _ := wire.PeekOutcome(event); kind == message.EventKeysChanged {
-			change := events.ProveEvent(index)
-			if err := e.config.Ledger.Keyring.AddEpochChange(&change); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

@@ -38,11 +38,13 @@ type Config struct {
 	// NewExecutor, unless nil, decorates the ledger's execution of blocks.
 	NewExecutor func(*ledger.Ledger, *table.Store) Executor
 	// AfterCommit is called after each commit, including those of a replay.
-	AfterCommit func(*Inputs)
+	AfterCommit func(*Result)
+	// MayTakeSnapshot, unless nil, reports whether AfterCommit may capture the tables for a block at time. It must be safe on any thread.
+	MayTakeSnapshot func(parentTime, time receipt.Timestamp) bool
 }
 
-// Engine holds the committed state and at most one executed, uncommitted block.
-// Unless a method says otherwise, only the event loop calls it, or a task of the execute stage in its stead.
+// Engine holds the committed state and a window of executed, uncommitted blocks. Only the event loop calls it, except
+// that a method that "needs the tables" is called by their owner, which may be a task of the execute stage.
 type Engine struct {
 	loop   *eventloop.Loop
 	config Config
@@ -54,10 +56,15 @@ type Engine struct {
 	channels *channel.State
 	logBytes *table.Table
 
-	committed    proof.CertifiedHeader
-	rulesVersion uint8
-	needsUpgrade atomic.Bool
-	executed     *Result
+	// The owner of the tables uses these. executed is nil outside ExecuteBlock.
+	executed        *Result
+	executedSummary *Summary
+	readPoint       *eventloop.ReadPoint
+
+	window           window
+	committed        proof.CertifiedHeader
+	committedSummary *Summary
+	needsUpgrade     atomic.Bool
 }
 
 // New returns an Engine with the state at genesis.
@@ -77,14 +84,30 @@ func New(loop *eventloop.Loop, config Config) *Engine {
 	}
 	e.channels = channel.NewState(e.tables, config.Ledger.ID, func() int { return len(e.ledger.Manifest().Ledgers) }, config.Channel)
 	e.logBytes = e.tables.NewTable("replica.log_bytes", len(logBytesKey), 8)
+	e.adoptTables(proof.CertifiedHeader{}, 0)
 	return e
+}
+
+// adoptTables continues from tables that hold the state after certified.
+func (e *Engine) adoptTables(certified proof.CertifiedHeader, rulesVersion uint8) {
+	e.executedSummary = e.summarizeState(&certified.Header, rulesVersion)
+	e.readPoint = &eventloop.ReadPoint{Height: certified.Header.Height, Time: certified.Header.Time}
+	e.setCommitted(certified, e.executedSummary)
+}
+
+func (e *Engine) setCommitted(certified proof.CertifiedHeader, summary *Summary) {
+	e.committed, e.committedSummary = certified, summary
+	e.needsUpgrade.Store(summary.needsUpgrade())
 }
 
 // Close releases the memory of the tables.
 func (e *Engine) Close() { e.tables.Close() }
 
-// Tables returns the tables, for reads and snapshots.
-func (e *Engine) Tables() *table.Store { return e.tables }
+// Tables returns the tables, for snapshots. It needs them.
+func (e *Engine) Tables() *table.Store {
+	e.commitSavepoints()
+	return e.tables
+}
 
 // Ledger returns the ledger's view of the tables, for reads.
 func (e *Engine) Ledger() *ledger.Ledger { return e.ledger }
@@ -95,6 +118,9 @@ func (e *Engine) Channels() *channel.State { return e.channels }
 // Committed returns the header of the last committed block, or the zero value at genesis.
 func (e *Engine) Committed() proof.CertifiedHeader { return e.committed }
 
+// CommittedSummary describes the state after the last committed block.
+func (e *Engine) CommittedSummary() *Summary { return e.committedSummary }
+
 // CommittedHeight returns the height of the last committed block.
 func (e *Engine) CommittedHeight() uint64 { return e.committed.Header.Height }
 
@@ -104,22 +130,13 @@ func (e *Engine) CommittedTime() receipt.Timestamp { return e.committed.Header.T
 // NextBlockTime returns the time that a block proposed now would have.
 func (e *Engine) NextBlockTime() receipt.Timestamp { return max(e.loop.WallTime(), e.CommittedTime()) }
 
-// Uncommitted returns the executed block whose writes the tables hold, or nil.
-func (e *Engine) Uncommitted() *Result { return e.executed }
+// ExecutedTime returns the time of the last block that the tables reflect, committed or not. It needs the tables.
+func (e *Engine) ExecutedTime() receipt.Timestamp { return e.readPoint.Time }
 
-// HasUncommittedBlock reports whether the tables hold writes that may be reverted.
-func (e *Engine) HasUncommittedBlock() bool { return e.executed != nil }
+// LogBytes returns the total size of all committed blocks and their events, which is replicated state.
+func (e *Engine) LogBytes() int64 { return e.committedSummary.LogBytes }
 
-// ExecutedTime returns the time of the last block that the tables reflect, committed or not.
-func (e *Engine) ExecutedTime() receipt.Timestamp {
-	if e.executed != nil {
-		return e.executed.time
-	}
-	return e.CommittedTime()
-}
-
-// LogBytes returns the total size of all blocks and their events, which is replicated state.
-func (e *Engine) LogBytes() int64 {
+func (e *Engine) readLogBytes() int64 {
 	value, found := e.logBytes.Get(logBytesKey)
 	if !found {
 		return 0
@@ -130,7 +147,7 @@ func (e *Engine) LogBytes() int64 {
 // addLogBytes runs inside a block's transaction.
 func (e *Engine) addLogBytes(size int) {
 	var value [8]byte
-	binary.BigEndian.PutUint64(value[:], uint64(e.LogBytes()+int64(size)))
+	binary.BigEndian.PutUint64(value[:], uint64(e.readLogBytes()+int64(size)))
 	e.logBytes.Put(logBytesKey, value[:])
 }
 
@@ -140,15 +157,15 @@ func (e *Engine) InstallSnapshot(restorer *table.Restorer, certifiedHeader []byt
 	if err != nil {
 		return err
 	}
-	err = e.tables.Install(restorer)
+	err = e.Tables().Install(restorer)
 	if err != nil {
 		return err
 	}
-	e.setRulesVersion(e.legacy.GetStoredRulesVersion())
-	err = ledger.CheckRulesVersion(e.rulesVersion)
+	rulesVersion := e.legacy.GetStoredRulesVersion()
+	err = ledger.CheckRulesVersion(rulesVersion)
 	if err != nil {
 		return fmt.Errorf("snapshot at height %d: %w", certified.Header.Height, err)
 	}
-	e.committed = certified
+	e.adoptTables(certified, rulesVersion)
 	return nil
 }

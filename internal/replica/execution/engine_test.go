@@ -19,7 +19,7 @@ import (
 
 func newTestEngine(t *testing.T) *Engine {
 	engine := New(looptest.NewHost().Loop, Config{
-		Ledger: ledger.Config{Genesis: prooftest.NewManifest(2), Keyring: prooftest.NewKeyring(2)}, Channel: channel.DefaultOptions(), AfterCommit: func(*Inputs) {},
+		Ledger: ledger.Config{Genesis: prooftest.NewManifest(2), Keyring: prooftest.NewKeyring(2)}, Channel: channel.DefaultOptions(), AfterCommit: func(*Result) {},
 		Verifier: symbolic.Verifier{},
 	})
 	t.Cleanup(engine.Close)

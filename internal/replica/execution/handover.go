@@ -12,23 +12,17 @@ import (
 var version1TableNames = append(legacy.ListVersion1Tables(), "channel/peers", "channel/outbox", "channel/links", "replica.log_bytes")
 
 // RulesVersion returns the version of the rules after the last committed block, or 0 at genesis.
-func (e *Engine) RulesVersion() uint8 { return e.rulesVersion }
+func (e *Engine) RulesVersion() uint8 { return e.committedSummary.RulesVersion }
 
 // NeedsUpgrade reports whether the committed state is that of an earlier release, which Ledger
 // cannot read whole. It is safe on any thread.
 func (e *Engine) NeedsUpgrade() bool { return e.needsUpgrade.Load() }
 
-// setRulesVersion follows a commit or the installation of a snapshot.
-func (e *Engine) setRulesVersion(version uint8) {
-	e.rulesVersion = version
-	e.needsUpgrade.Store(version < legacy.UpgradeRulesVersion)
-}
-
 // UsesFormatVersion1 reports whether the ledger has yet to execute the block that switches its storage format.
-func (e *Engine) UsesFormatVersion1() bool { return legacy.UsesFormatVersion1(e.rulesVersion) }
+func (e *Engine) UsesFormatVersion1() bool { return legacy.UsesFormatVersion1(e.RulesVersion()) }
 
-func (e *Engine) isLegacyBlock(inputs *Inputs) bool {
-	return e.NeedsUpgrade() || e.CommittedHeight() == 0 && inputs.RulesVersion < legacy.UpgradeRulesVersion
+func isLegacyBlock(parent *Summary, inputs *Inputs) bool {
+	return parent.needsUpgrade() || parent.Header.Height == 0 && inputs.RulesVersion < legacy.UpgradeRulesVersion
 }
 
 // executeLegacyBlock gives the frozen rules the encoded inputs, because the live ones decode them differently.

@@ -88,9 +88,11 @@ func (e *Engine) replayWithDigest(block *consensus.Block, inputsDigest proof.Has
 		e.loop.Halt(fmt.Errorf("%w: replay of height %d", consensus.ErrDiverged, block.Height))
 		return nil
 	}
-	result := e.executed
+	result := e.GetOldestUncommitted()
+	result.Summary.Header = header
 	result.Events.SetCertifiedHeader(certified)
 	e.CommitBlock()
+	result.ReadPoint.Resolve(true)
 	inputs.Release()
 	return result
 }

@@ -30,7 +30,7 @@ func TestRevertedForgedDeliveryLeavesNoEffect(t *testing.T) {
 		block := &consensus.Block{Height: 1, Payload: payload.Encode()}
 		defer engine.RevertBlock()
 		header = engine.ExecuteBlock(block, engine.DecodePayload(block.Payload))
-		return header, len(engine.Uncommitted().Events.List)
+		return header, len(engine.GetOldestUncommitted().Events.List)
 	}
 	expected, eventCount := executeAndRevert(genuine)
 	if eventCount == 0 {

@@ -105,13 +105,23 @@ func (s *Snapshotter) getWindowDuration() time.Duration {
 	return s.config.Options.Period / checkpointsPerPeriod
 }
 
-// computeWindow returns the window of the committed block. Ledgers have
-// different phases, so that those on one disk do not write at once.
+// computeWindow returns the window of the committed block.
 func (s *Snapshotter) computeWindow() int64 {
+	return s.computeWindowAt(s.config.Source.CommittedTime(), s.getWindowDuration())
+}
+
+// computeWindowAt gives ledgers different phases, so that those on one disk do not write at once.
+func (s *Snapshotter) computeWindowAt(blockTime receipt.Timestamp, duration time.Duration) int64 {
 	const phaseStep = 157 // odd and near 256 divided by the golden ratio, so phases spread evenly
-	period := max(s.getWindowDuration().Microseconds(), 1)
+	period := max(duration.Microseconds(), 1)
 	phase := period * int64(uint8(s.loop.ID().Ledger)*phaseStep) / 256
-	return (int64(s.config.Source.CommittedTime()) + phase) / period
+	return (int64(blockTime) + phase) / period
+}
+
+// StartsWindow reports whether HandleCommit reads the tables for a block at blockTime, in the current format. It is safe on any thread.
+func (s *Snapshotter) StartsWindow(parentTime, blockTime receipt.Timestamp) bool {
+	duration := s.config.Options.Period / checkpointsPerPeriod
+	return s.computeWindowAt(blockTime, duration) != s.computeWindowAt(parentTime, duration)
 }
 
 // HandleCommit captures the state if a snapshot is due. That depends only on committed

@@ -36,7 +36,7 @@ func newEarlierRelease(t *testing.T, options Options, rulesVersion uint8) *earli
 	r := &earlierRelease{scenario: scenario{New(options), t}, rulesVersion: rulesVersion}
 	t.Cleanup(r.Close)
 	r.engine = execution.New(looptest.NewHost().Loop, execution.Config{
-		Ledger: ledger.Config{ID: issuer, Genesis: r.Manifest}, Channel: options.Replica.Channel, Verifier: symbolic.Verifier{}, AfterCommit: func(*execution.Inputs) {},
+		Ledger: ledger.Config{ID: issuer, Genesis: r.Manifest}, Channel: options.Replica.Channel, Verifier: symbolic.Verifier{}, AfterCommit: func(*execution.Result) {},
 	})
 	t.Cleanup(r.engine.Close)
 	for _, node := range r.Replicas(issuer) {
@@ -86,7 +86,7 @@ func (r *earlierRelease) commitBlocks(stores []*storage.Store, blockCount, warra
 	for range blockCount {
 		block := r.buildIssuingBlock(warrantCount)
 		header := r.engine.ExecuteBlock(block, r.engine.DecodePayload(block.Payload))
-		result := r.engine.Uncommitted()
+		result := r.engine.GetOldestUncommitted()
 		result.Events.SetCertifiedHeader(&proof.CertifiedHeader{Header: header, Certificate: r.signWithQuorum(proof.VoteDigest(0, header.Hash()))})
 		indexKeys := result.ListIndexKeys()
 		if r.omitsIndexKeys {
