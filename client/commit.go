@@ -148,7 +148,7 @@ func (op *operation) buildSuccessor(c *Client) *operation {
 		return nil
 	}
 	next := &operation{orderTerms: op.orderTerms, done: op.done}
-	next.ID, next.Context, next.Caller, next.ExpiresAt, next.OnOutage = op.ID, op.Context, next, op.ExpiresAt, op.OnOutage
+	next.ID, next.Context, next.Caller, next.ExpiresAt, next.CancelsOnOutage = op.ID, op.Context, next, op.ExpiresAt, op.CancelsOnOutage
 	next.Destination, next.Issuers, next.SettledHeight, next.isFast = op.Destination, issuers, settledHeight, false
 	if settledHeight > 0 {
 		next.outcome = op.outcome
@@ -204,14 +204,19 @@ func (op *operation) checkRegistrations(outcome *Outcome) error {
 		outputs = append(outputs, outcome.Receipts[index].State)
 	}
 	for index := range outcome.registrations {
-		registration := &outcome.registrations[index]
-		issuer := registration.certified.Header.Ledger
-		expected := message.Event{
-			Kind: message.EventRegistered, ID: op.ID, Ledger: op.Destination, Ledgers: op.headerIssuers, OutputsHash: receipt.HashRegisteredOutputs(outputs, issuer),
+		if err := outcome.registrations[index].checkRegistration(op.ID, op.Destination, op.headerIssuers, outputs); err != nil {
+			return err
 		}
-		if !bytes.Equal(registration.event, expected.AppendTo(make([]byte, 0, 128))) {
-			return fmt.Errorf("%w: order %v: issuer %d has registered other outputs than ledger %d has settled", ErrDishonestLedger, op.ID, issuer, op.Destination)
-		}
+	}
+	return nil
+}
+
+// checkRegistration checks that o is its ledger's Registered event for an order with this header and these outputs.
+func (o *certifiedEvent) checkRegistration(id receipt.OrderID, destination label.LedgerID, issuers label.Set, outputs []receipt.State) error {
+	issuer := o.certified.Header.Ledger
+	expected := message.Event{Kind: message.EventRegistered, ID: id, Ledger: destination, Ledgers: issuers, OutputsHash: receipt.HashRegisteredOutputs(outputs, issuer)}
+	if !bytes.Equal(o.event, expected.AppendTo(make([]byte, 0, 128))) {
+		return fmt.Errorf("%w: order %v: issuer %d has registered other outputs than ledger %d has settled", ErrDishonestLedger, id, issuer, destination)
 	}
 	return nil
 }

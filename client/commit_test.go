@@ -19,8 +19,8 @@ type saleFixture struct {
 	request             *Request
 	settled, registered message.Event
 	// answerIssuer answers a registration watch. It is silent by default.
-	answerIssuer func(r reply, watch *api.Watch)
-	isIssuerDown atomic.Bool
+	answerIssuer                    func(r reply, watch *api.Watch)
+	isIssuerDown, isDestinationDown atomic.Bool
 }
 
 func newSaleFixture(t *testing.T, options Options) *saleFixture {
@@ -57,7 +57,7 @@ func (f *saleFixture) startReplicas() {
 		},
 		query: func(proof.ReplicaID, *api.Query) []byte { return encodedRequest },
 		exchange: func(replica proof.ReplicaID, _ *api.RequestBatch, _ *api.ResponseBatch) error {
-			if replica.Ledger == sourceLedger && f.isIssuerDown.Load() {
+			if replica.Ledger == sourceLedger && f.isIssuerDown.Load() || replica.Ledger == destinationLedger && f.isDestinationDown.Load() {
 				return errors.New("scripted outage")
 			}
 			return nil
@@ -313,6 +313,21 @@ func TestStoredProofReplacesAnIssuerThatCannotAnswer(t *testing.T) {
 			f.isIssuerDown.Store(test.isDown)
 			f.requireSubmission(t, test.expected, test.err)
 		})
+	}
+}
+
+func TestStoredProofReplacesADestinationThatIsDown(t *testing.T) {
+	f := newSaleFixture(t, Options{})
+	f.client.profile.Directory, f.answerIssuer = t.TempDir(), f.certifyRegistration
+	outcome := f.requireSubmission(t, Saved, nil)
+	_, err := f.client.SaveTradeProof(t.Context(), f.request, &outcome)
+	requireNoError(t, err)
+	f.isIssuerDown.Store(true)
+	f.isDestinationDown.Store(true)
+	outcome, err = f.client.GetOutcome(newContext(t, hangTimeout), f.request.ID)
+	requireOutcome(t, outcome, err, Saved, nil)
+	if len(outcome.ListRegistrationProofs()) != 1 || len(outcome.Receipts) != 1 {
+		t.Errorf("outcome is %+v, expected one registration and one output", outcome)
 	}
 }
 

@@ -24,7 +24,9 @@ const falseReportDelay = time.Second
 type faultMonitor struct {
 	// proven only grows. It is nil while empty.
 	proven atomic.Pointer[label.Set]
-	start  sync.Once
+	// accusations maps each ledger in proven to its proof.Accusation.
+	accusations sync.Map
+	start       sync.Once
 	// firstReports gets one element per ledger: whether the client could reach it.
 	firstReports chan bool
 	// initialized is closed once proven covers the first reports. completed waits longer for slow ledgers.
@@ -40,6 +42,13 @@ func (m *faultMonitor) getProvenFaults() label.Set {
 		return *proven
 	}
 	return label.Set{}
+}
+
+// getAccusation returns nil unless accused is proven faulty.
+func (m *faultMonitor) getAccusation(accused label.LedgerID) proof.Accusation {
+	stored, _ := m.accusations.Load(accused)
+	accusation, _ := stored.(proof.Accusation)
+	return accusation
 }
 
 func (m *faultMonitor) addProvenFault(accused label.LedgerID) {
@@ -185,7 +194,8 @@ func (s *session) verifyFaultReports() {
 // reported, and reports whether all of reported is proven.
 func (c *Client) verifyAccusations(ctx context.Context, ledger label.LedgerID, reported label.Set) bool {
 	for accused := range reported.Subtract(c.faults.getProvenFaults()).All() {
-		if _, _, err := c.FetchAccusation(ctx, ledger, accused); err == nil {
+		if accusation, _, err := c.FetchAccusation(ctx, ledger, accused); err == nil {
+			c.faults.accusations.Store(accused, accusation)
 			c.faults.addProvenFault(accused)
 		}
 	}

@@ -71,9 +71,7 @@ func (c *Client) newOperation(ctx context.Context, request *Request, done func(O
 	if !op.isFast && !c.ignoresRetirements {
 		op.Issuers = header.Issuers
 	}
-	if getSkippedLedgers(ctx) != nil {
-		op.OnOutage = tracking.OutageCancel
-	}
+	op.CancelsOnOutage = getSkippedLedgers(ctx) != nil
 	if request.InputStates != nil {
 		op.outputsError = op.encodeOutputs(&request.Order, request.InputStates)
 	} else {

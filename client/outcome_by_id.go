@@ -29,14 +29,20 @@ var errNotReceived = errors.New("the ledger has not received the request")
 // it first fetches the request, whose signed header names the destination and the issuers. Watch
 // is cheaper for a caller that still has the request.
 func (c *Client) GetOutcome(ctx context.Context, id receipt.OrderID) (Outcome, error) {
-	return c.resolveRequest(ctx, id, func(request *Request) (Outcome, error) { return c.Watch(ctx, request) })
+	return c.getOutcomeByID(ctx, id, false)
 }
 
 // GetFastOutcome is GetOutcome for a caller that accepts what Options.Fast describes.
 func (c *Client) GetFastOutcome(ctx context.Context, id receipt.OrderID) (Outcome, error) {
-	return c.resolveRequest(ctx, id, func(request *Request) (Outcome, error) {
-		request.Fast = true
-		return c.Watch(ctx, request)
+	return c.getOutcomeByID(ctx, id, true)
+}
+
+func (c *Client) getOutcomeByID(ctx context.Context, id receipt.OrderID, isFast bool) (Outcome, error) {
+	return c.getOutcomeOrSavedProof(ctx, c.findSavedTradeProof(id), func(ctx context.Context) (Outcome, error) {
+		return c.resolveRequest(ctx, id, func(request *Request) (Outcome, error) {
+			request.Fast = isFast
+			return c.watchRequest(ctx, request)
+		})
 	})
 }
 

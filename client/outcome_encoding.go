@@ -7,18 +7,17 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/proof"
 )
 
 // These flags share the byte of the status.
 const (
 	fastOutcomeFlag        = 0x80
 	retiredDestinationFlag = 0x40
+	registrationsFlag      = 0x20
 )
 
-// EncodeOutcome returns a compact form of a Saved or Refused outcome, with its certificate, for the caller's own storage.
+// EncodeOutcome returns a compact form of a Saved or Refused outcome, with its certificates, for the caller's own storage.
 func (c *Client) EncodeOutcome(outcome *Outcome) []byte {
-	const certificateBytes = 512
 	status := outcome.Status
 	if !outcome.DependsOn.IsEmpty() {
 		status |= fastOutcomeFlag
@@ -27,19 +26,28 @@ func (c *Client) EncodeOutcome(outcome *Outcome) []byte {
 		status |= retiredDestinationFlag
 	}
 	if !outcome.IsRecorded() {
-		return appendStatus(nil, status, outcome.Reason)
+		return []byte{byte(status), byte(outcome.Reason)}
 	}
-	buffer, eventProof := make([]byte, 0, certificateBytes+len(outcome.event)+len(outcome.path)), outcome.Proof()
-	return eventProof.AppendTo(appendOutcomeHeader(buffer, status, outcome.Reason, c.keyring.EncodeEpochChain(eventProof.Certified.Header.Ledger)))
+	return encodeRecordedOutcome(status, outcome.Reason, c.encodeEventProof(&outcome.certifiedEvent), c.encodeRegistrations(outcome))
 }
 
-func appendStatus(buffer []byte, status Status, reason message.Reason) []byte {
-	return append(buffer, byte(status), byte(reason))
+func (c *Client) encodeRegistrations(outcome *Outcome) (encoded []encodedEventProof) {
+	for index := range outcome.registrations {
+		encoded = append(encoded, c.encodeEventProof(&outcome.registrations[index]))
+	}
+	return encoded
 }
 
-// appendOutcomeHeader appends what precedes the event proof of a recorded outcome.
-func appendOutcomeHeader(buffer []byte, status Status, reason message.Reason, epochChain []byte) []byte {
-	return codec.AppendBytes(appendStatus(buffer, status, reason), epochChain)
+func encodeRecordedOutcome(status Status, reason message.Reason, decision encodedEventProof, registrations []encodedEventProof) []byte {
+	buffer := append(make([]byte, 0, (1+len(registrations))*len(decision.EventProof)), byte(status), byte(reason))
+	if len(registrations) > 0 {
+		buffer[0] |= registrationsFlag
+		buffer = codec.AppendCount(buffer, len(registrations))
+	}
+	for _, registration := range registrations {
+		buffer = codec.AppendBytes(codec.AppendBytes(buffer, registration.EpochChain), registration.EventProof)
+	}
+	return append(codec.AppendBytes(buffer, decision.EpochChain), decision.EventProof...)
 }
 
 // ParseTrustedOutcome decodes what EncodeOutcome returned for request. It does not verify the
@@ -47,7 +55,7 @@ func appendOutcomeHeader(buffer []byte, status Status, reason message.Reason, ep
 func (c *Client) ParseTrustedOutcome(request *Request, encoded []byte) (Outcome, error) {
 	reader := codec.NewReader(encoded)
 	status := Status(reader.ReadUint8())
-	outcome := Outcome{OrderID: request.ID, Reference: request.GetReference(), Status: status &^ (fastOutcomeFlag | retiredDestinationFlag), Reason: message.Reason(reader.ReadUint8())}
+	outcome := Outcome{OrderID: request.ID, Reference: request.GetReference(), Status: status &^ (fastOutcomeFlag | retiredDestinationFlag | registrationsFlag), Reason: message.Reason(reader.ReadUint8())}
 	outcome.IsSearchUnverified, outcome.IsDestinationRetired = request.IsSearchUnverified, status&retiredDestinationFlag != 0
 	if outcome.Status != Saved && outcome.Status != Refused {
 		return Outcome{}, fmt.Errorf("outcome of %v has status %d, expected %d or %d", request.ID, outcome.Status, Saved, Refused)
@@ -55,15 +63,24 @@ func (c *Client) ParseTrustedOutcome(request *Request, encoded []byte) (Outcome,
 	if outcome.Status == Refused && reader.Len() == 0 {
 		return outcome, reader.Err()
 	}
-	chainError := c.keyring.AddEpochChain(reader.ReadBytes())
-	eventProof, proofError := proof.ParseEventProof(reader.ReadFixed(reader.Len()))
-	event, eventError := message.ParseEvent(eventProof.Event)
-	err := cmp.Or(reader.Err(), chainError, proofError, eventError)
+	var registrationCount uint64
+	if status&registrationsFlag != 0 {
+		registrationCount = reader.ReadUvarint()
+	}
+	for range registrationCount {
+		registration, err := (&encodedEventProof{reader.ReadBytes(), reader.ReadBytes()}).parseEvent(c.keyring)
+		if err != nil {
+			return Outcome{}, fmt.Errorf("outcome of %v: registration: %w", request.ID, err)
+		}
+		outcome.registrations = append(outcome.registrations, registration)
+	}
+	decision, proofError := (&encodedEventProof{reader.ReadBytes(), reader.ReadFixed(reader.Len())}).parseEvent(c.keyring)
+	event, eventError := message.ParseEvent(decision.event)
+	err := cmp.Or(reader.Err(), proofError, eventError)
 	if err != nil {
 		return Outcome{}, fmt.Errorf("outcome of %v: %w", request.ID, err)
 	}
-	outcome.certified, outcome.event, outcome.Receipts = &eventProof.Certified, eventProof.Event, event.Receipts
-	outcome.eventIndex, outcome.eventCount = uint32(eventProof.Path.Index), uint32(eventProof.Path.LeafCount)
+	outcome.certifiedEvent, outcome.Receipts = decision, event.Receipts
 	if status&fastOutcomeFlag != 0 {
 		outcome.DependsOn = listLabelLedgers(outcome.Receipts)
 	}
@@ -72,9 +89,6 @@ func (c *Client) ParseTrustedOutcome(request *Request, encoded []byte) (Outcome,
 	}
 	if event.Kind == message.EventRegistered {
 		outcome.Receipts = c.newOperation(context.Background(), request, nil).listStrandedOutputs()
-	}
-	for _, hash := range eventProof.Path.Hashes {
-		outcome.path = append(outcome.path, hash[:]...)
 	}
 	return outcome, nil
 }

@@ -15,7 +15,12 @@ const proofFileFormat = "tessera-receipt-proof/1"
 // proofFile repeats no field of the receipt in readable form, because a reader
 // could mistake such a copy for verified data.
 type proofFile struct {
-	Format     string `json:"format"`
+	Format string `json:"format"`
+	encodedEventProof
+}
+
+// encodedEventProof is a certified event with the key changes of its ledger.
+type encodedEventProof struct {
 	EpochChain []byte `json:"epoch_chain,omitempty"`
 	EventProof []byte `json:"event_proof"`
 }
@@ -65,8 +70,33 @@ func (o *Outcome) getCertifiedTaint() (taint label.Set) {
 }
 
 func (c *Client) newProofFile(format string, outcome *Outcome) proofFile {
-	eventProof := outcome.Proof()
-	return proofFile{Format: format, EpochChain: c.keyring.EncodeEpochChain(eventProof.Certified.Header.Ledger), EventProof: eventProof.AppendTo(nil)}
+	return proofFile{format, c.encodeEventProof(&outcome.certifiedEvent)}
+}
+
+func (c *Client) encodeEventProof(event *certifiedEvent) encodedEventProof {
+	eventProof := event.buildProof()
+	return encodedEventProof{c.keyring.EncodeEpochChain(eventProof.Certified.Header.Ledger), eventProof.AppendTo(nil)}
+}
+
+// parseEvent adds the key changes to keyring. It does not verify the certificate.
+func (p *encodedEventProof) parseEvent(keyring *proof.Keyring) (certifiedEvent, error) {
+	if err := keyring.AddEpochChain(p.EpochChain); err != nil {
+		return certifiedEvent{}, err
+	}
+	eventProof, err := proof.ParseEventProof(p.EventProof)
+	parsed := certifiedEvent{certified: &eventProof.Certified, event: eventProof.Event, eventIndex: uint32(eventProof.Path.Index), eventCount: uint32(eventProof.Path.LeafCount)}
+	for _, hash := range eventProof.Path.Hashes {
+		parsed.path = append(parsed.path, hash[:]...)
+	}
+	return parsed, err
+}
+
+func (p *encodedEventProof) parseVerifiedEvent(keyring *proof.Keyring) (certifiedEvent, error) {
+	parsed, err := p.parseEvent(keyring)
+	if err != nil {
+		return parsed, err
+	}
+	return parsed, new(parsed.buildProof()).Verify(keyring)
 }
 
 // VerifyProof checks a file from ExportProof against manifest, which the caller
@@ -84,21 +114,12 @@ func (f *proofFile) verifyEvent(manifest *proof.Manifest, expectedFormat string)
 	if f.Format != expectedFormat {
 		return event, nil, fmt.Errorf("format is %.64q, expected %q", f.Format, expectedFormat)
 	}
-	keyring := proof.NewKeyring(manifest, nil)
-	err = keyring.AddEpochChain(f.EpochChain)
+	verified, err := f.parseVerifiedEvent(proof.NewKeyring(manifest, nil))
 	if err != nil {
 		return event, nil, err
 	}
-	eventProof, err := proof.ParseEventProof(f.EventProof)
-	if err != nil {
-		return event, nil, err
-	}
-	err = eventProof.Verify(keyring)
-	if err != nil {
-		return event, nil, err
-	}
-	event, err = message.ParseEvent(eventProof.Event)
-	return event, &eventProof.Certified.Header, err
+	event, err = message.ParseEvent(verified.event)
+	return event, &verified.certified.Header, err
 }
 
 func verifyProofFile(manifest *proof.Manifest, encoded []byte) (proven ProvenReceipt, err error) {

@@ -15,7 +15,9 @@ import (
 // is nil. With a non-nil error the outcome is also Pending. An order that
 // fails CheckRoute is not sent. After ErrOverloaded, this call has had no effect.
 func (c *Client) Submit(ctx context.Context, request *Request) (Outcome, error) {
-	return waitForResult(func(done func(Outcome, error)) { c.submitRequest(ctx, request, c.hasSavedProof(request), done) })
+	return c.getOutcomeOrSavedProof(ctx, c.loadProofOfOrder(request), func(ctx context.Context) (Outcome, error) {
+		return waitForResult(func(done func(Outcome, error)) { c.SubmitAsync(ctx, request, done) })
+	})
 }
 
 // SubmitAsync is Submit without a goroutine or timer per request. It calls done
@@ -23,10 +25,6 @@ func (c *Client) Submit(ctx context.Context, request *Request) (Outcome, error) 
 // calls but must not block, and request may be reused once SubmitAsync returns. ctx is
 // only polled, so many calls can share one at no cost.
 func (c *Client) SubmitAsync(ctx context.Context, request *Request, done func(Outcome, error)) {
-	c.submitRequest(ctx, request, false, done)
-}
-
-func (c *Client) submitRequest(ctx context.Context, request *Request, wasSaved bool, done func(Outcome, error)) {
 	if err := request.Validate(c.keyring.LedgerCount()); err != nil {
 		done(Outcome{OrderID: request.ID}, fmt.Errorf("%w: %w", ErrInvalidRequest, err))
 		return
@@ -36,9 +34,6 @@ func (c *Client) submitRequest(ctx context.Context, request *Request, wasSaved b
 		return
 	}
 	op := c.newOperation(ctx, request, done)
-	if wasSaved {
-		op.OnOutage = tracking.OutageSkip
-	}
 	if op.isOrder && !request.isNewAfterRetirement && c.keyring.RetiredLedgers().Intersects(request.listLedgers()) {
 		c.startWatch(op, request.Order.Sources()) // An earlier call may have sent it.
 		return
@@ -65,17 +60,15 @@ func (c *Client) submitRequest(ctx context.Context, request *Request, wasSaved b
 
 // Watch waits for the outcome of request like Submit, but does not send it.
 func (c *Client) Watch(ctx context.Context, request *Request) (Outcome, error) {
+	return c.getOutcomeOrSavedProof(ctx, c.loadProofOfOrder(request), func(ctx context.Context) (Outcome, error) { return c.watchRequest(ctx, request) })
+}
+
+func (c *Client) watchRequest(ctx context.Context, request *Request) (Outcome, error) {
 	if err := request.Validate(c.keyring.LedgerCount()); err != nil && !request.isHeaderOnly {
 		return Outcome{OrderID: request.ID}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	sources, _ := request.getRoute()
-	return waitForResult(func(done func(Outcome, error)) {
-		op := c.newOperation(ctx, request, done)
-		if c.hasSavedProof(request) {
-			op.OnOutage = tracking.OutageSkip
-		}
-		c.startWatch(op, sources)
-	})
+	return waitForResult(func(done func(Outcome, error)) { c.startWatch(c.newOperation(ctx, request, done), sources) })
 }
 
 func (c *Client) startWatch(op *operation, sources label.Set) {

@@ -21,6 +21,7 @@ type tradeProofFile struct {
 	proofFile
 	// SignedOrder is an order file.
 	SignedOrder json.RawMessage `json:"signed_order"`
+	issuerProofs
 }
 
 // ProvenTrade is an order or a redemption that all its owners signed, and that its destination settled in
@@ -31,11 +32,22 @@ type ProvenTrade struct {
 	Outputs []message.ReceiptView
 	Height  uint64
 	Time    receipt.Timestamp
+	// UncertifiedIssuers are the issuers of which the proof has no certificate. It is empty unless the order is fast or of an earlier
+	// release, or they are faulty or retired. The proof then does not show that the order would survive a retirement.
+	UncertifiedIssuers label.Set
+}
+
+// ListDependencies returns the ledgers whose retirement can undo the trade, as Outcome.DependsOn does.
+func (t *ProvenTrade) ListDependencies() label.Set {
+	if t.UncertifiedIssuers.IsEmpty() {
+		return label.Set{}
+	}
+	return listLabelLedgers(t.Outputs)
 }
 
 // EncodeTradeProof returns the file that proves a Saved order or redemption to VerifyTradeProof.
-// request must have its InputStates and
-// all signatures. It sends nothing, and does not verify the signatures again.
+// request must have its InputStates and all signatures. It sends nothing, and does not verify the signatures again.
+// It returns ErrUnavailable if outcome lacks the certificate of an issuer that this client does not know to be faulty or retired.
 func (c *Client) EncodeTradeProof(request *Request, outcome *Outcome) ([]byte, error) {
 	if outcome.OrderID != request.ID {
 		return nil, fmt.Errorf("%w: the outcome is of %v, expected %v", ErrInvalidRequest, outcome.OrderID, request.ID)
@@ -56,7 +68,11 @@ func (c *Client) EncodeTradeProof(request *Request, outcome *Outcome) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	return encodeFile(tradeProofFile{c.newProofFile(tradeProofFormat, outcome), signedOrder})
+	issuers, err := c.collectIssuerProofs(request, outcome)
+	if err != nil {
+		return nil, err
+	}
+	return encodeFile(tradeProofFile{c.newProofFile(tradeProofFormat, outcome), signedOrder, issuers})
 }
 
 // checkProvable returns why o has no proof of a trade, if so.
@@ -89,7 +105,7 @@ func (c *Client) ExportTradeProof(ctx context.Context, id receipt.OrderID) ([]by
 	if saved != nil {
 		return saved.encoded, nil
 	}
-	outcome, err := c.GetFastOutcome(ctx, id) // The proof has no certificate of an issuer.
+	outcome, err := c.GetFastOutcome(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -245,7 +261,7 @@ func (file *tradeProofFile) decodeAndVerify(manifest *proof.Manifest, encoded []
 	}
 	if request.Kind == message.RequestRedeem {
 		output, err := verifyRedemption(request, &event, header.Ledger)
-		return ProvenTrade{request, []message.ReceiptView{output}, header.Height, header.Time}, err
+		return ProvenTrade{Request: request, Outputs: []message.ReceiptView{output}, Height: header.Height, Time: header.Time}, err
 	}
 	destination := request.Order.Header.Destination
 	if event.Kind != message.EventSettled || event.ID != request.ID || header.Ledger != destination {
@@ -259,5 +275,6 @@ func (file *tradeProofFile) decodeAndVerify(manifest *proof.Manifest, encoded []
 	if !slices.EqualFunc(event.Receipts, outputs, isOutput) {
 		return ProvenTrade{}, fmt.Errorf("%w: ledger %d certified other outputs than those of order %v", ErrDishonestLedger, destination, request.ID)
 	}
-	return ProvenTrade{request, event.Receipts, header.Height, header.Time}, request.checkSignersComplete()
+	uncertified, err := file.verifyIssuers(manifest, request, outputs)
+	return ProvenTrade{request, event.Receipts, header.Height, header.Time, uncertified}, cmp.Or(request.checkSignersComplete(), err)
 }

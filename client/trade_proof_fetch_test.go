@@ -50,11 +50,8 @@ func TestFetchedTradeProofVerifies(t *testing.T) {
 				arrival := message.Event{Kind: message.EventSettled, Receipts: views[replica.Ledger:][:1]}
 				return encodeQuery(api.EventsResult{Events: []api.ArchivedEvent{{Height: exportHeight - 100, Event: arrival.AppendTo(nil)}}})
 			}})
-			response := new(api.ResponseBatch)
-			network.addOutcomes(response, destinationLedger, []uint64{1}, event)
-			certified, err := proof.ParseCertifiedHeader(response.Headers[0].CertifiedHeader)
-			requireNoError(t, err)
-			outcome := Outcome{Status: Saved, OrderID: request.ID, certifiedEvent: certifiedEvent{certified: &certified, event: response.Outcomes[0].Event, eventCount: 1}}
+			outcome := Outcome{Status: Saved, OrderID: request.ID, certifiedEvent: *network.newCertifiedEvent(t, destinationLedger, event)}
+			outcome.registrations = []certifiedEvent{*network.newCertifiedEvent(t, sourceLedger, newRegistered(request, sourceLedger))}
 			file, err := network.client.fetchTradeProof(newContext(t, hangTimeout), &outcome)
 			requireNoError(t, err)
 			_, err = VerifyTradeProof(network.client.Manifest(), file)

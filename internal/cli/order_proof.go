@@ -76,7 +76,8 @@ func (env *environment) printTradeProof(manifest *proof.Manifest, path string, e
 		}
 		fmt.Fprintf(output, "Valid proof of a %s. %s saved it in block %d at %v.\n%s\n", subject, manifest.DescribeLedger(trade.CertifiedBy), proven.Height, proven.Time, caveat)
 		if !trade.DependsOn.IsEmpty() {
-			fmt.Fprintf(output, "%s\n\n", display.DescribeDependencies(manifest, trade.DependsOn))
+			fmt.Fprintf(output, "The proof has no certificate of the issuer %s.\n%s\n\n",
+				display.DescribeLedgers(manifest, trade.UncertifiedIssuers), display.DescribeDependencies(manifest, trade.DependsOn))
 		}
 		env.newDescriber(manifest).writeOrder(output, &trade.Order)
 	})

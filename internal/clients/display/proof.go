@@ -30,6 +30,8 @@ type ProvenTrade struct {
 	CertifiedBy label.LedgerID `json:"certified_by"`
 	Height      uint64         `json:"height"`
 	SettledAt   time.Time      `json:"settled_at"`
+	// UncertifiedIssuers are the issuers of which the proof has no certificate.
+	UncertifiedIssuers label.Set `json:"uncertified_issuers,omitzero"`
 }
 
 // NewProvenTrade returns the JSON form of proven.
@@ -37,10 +39,6 @@ func NewProvenTrade(proven *client.ProvenTrade) (ProvenTrade, error) {
 	order, err := NewOrder(proven.Request)
 	outcome := Outcome{Outcome: client.Saved.String(), OrderID: order.OrderID, Reference: order.Reference, Receipts: NewReceipts(ListPointers(proven.Outputs))}
 	order.MissingSigners = []receipt.PublicKey{} // The certificate of a redemption stands for the operator's signature.
-	if proven.Request.HasFastMode() {
-		for index := range proven.Outputs {
-			outcome.DependsOn = outcome.DependsOn.Union(proven.Outputs[index].Label.Ledgers())
-		}
-	}
-	return ProvenTrade{outcome, order, order.Destination, proven.Height, proven.Time.Time()}, err
+	outcome.DependsOn = proven.ListDependencies()
+	return ProvenTrade{outcome, order, order.Destination, proven.Height, proven.Time.Time(), proven.UncertifiedIssuers}, err
 }

@@ -145,7 +145,7 @@ paths:
   /v1/orders/{id}/proof:
     get:
       operationId: exportTradeProof
-      summary: Get a SAVED transfer, merge, split, swap or redemption with its signatures and its certificate.
+      summary: Get a SAVED transfer, merge, split, swap or redemption with its signatures and its certificates.
       parameters: [{name: id, in: path, required: true, schema: {$ref: "#/components/schemas/OrderID"}}, {$ref: "#/components/parameters/Timeout"}]
       responses:
         "200": {description: The proof file., content: {application/json: {schema: {$ref: "#/components/schemas/File"}}}}
@@ -571,6 +571,7 @@ components:
         certified_by: {$ref: "#/components/schemas/Ledger"}
         height: {type: integer}
         settled_at: {$ref: "#/components/schemas/Time"}
+        uncertified_issuers: {type: array, items: {$ref: "#/components/schemas/Ledger"}, description: "The issuers of which the proof has no certificate. The trade then has depends_on."}
     Trade:
       type: object
       description: The body of the endpoint that op names, with two more fields. A receipt can also be written T#N, for output N, from 1, of the trade with id T.

@@ -18,13 +18,16 @@ func (g *gateway) exportTradeProof(request *http.Request) (any, error) {
 		return nil, err
 	}
 	var file json.RawMessage
-	stored, outcome, err := g.settler.findOutcome(request.Context(), id, true) // The proof is the destination's certificate.
+	stored, outcome, err := g.settler.findOutcome(request.Context(), id, true)
 	switch {
 	case err != nil && !errors.Is(err, orderstore.ErrUnavailable):
 	case stored != nil && outcome.Status == client.Pending:
 		err = fmt.Errorf("%w: order %v is PENDING", client.ErrUnavailable, id)
 	case stored != nil:
 		file, err = g.client.EncodeTradeProof(stored, &outcome)
+		if errors.Is(err, client.ErrUnavailable) { // Since its start, this gateway has not seen the evidence against an issuer.
+			file, err = g.client.ExportTradeProof(request.Context(), id)
+		}
 	default:
 		file, err = g.client.ExportTradeProof(request.Context(), id)
 	}

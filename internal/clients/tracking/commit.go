@@ -11,21 +11,8 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// minOutageWait is how long a registration is awaited before an OutagePolicy applies.
+// minOutageWait is how long a registration is awaited before Operation.CancelsOnOutage applies.
 const minOutageWait = 200 * time.Millisecond
-
-// OutagePolicy says what a settled order does about an issuer that is down.
-type OutagePolicy uint8
-
-// The outage policies.
-const (
-	// OutageWait waits for the issuer.
-	OutageWait OutagePolicy = iota
-	// OutageCancel ends the operation with Canceled.
-	OutageCancel
-	// OutageSkip is for an order that is known to have been Saved. It also skips an issuer that has pruned the order.
-	OutageSkip
-)
 
 // commitState combines the answers of an order's destination and issuers.
 type commitState struct {
@@ -187,10 +174,6 @@ func (m *Machine) assumeRegistration(t *tracker) {
 
 // recordMissingRegistration keeps t, whose scans notice when the client learns that the destination is retired.
 func (m *Machine) recordMissingRegistration(t *tracker, isPruned bool) {
-	if isPruned && t.OnOutage == OutageSkip {
-		m.assumeRegistration(t)
-		return
-	}
 	m.updateCommit(t.Operation, func(state *commitState) (Result, bool, error) {
 		if isPruned {
 			state.pruned.Add(m.ledger)
@@ -202,13 +185,5 @@ func (m *Machine) recordMissingRegistration(t *tracker, isPruned bool) {
 }
 
 func (m *Machine) hasOutage(t *tracker) bool {
-	return m.IsLedgerDown && t.isRegistration && t.OnOutage != OutageWait && m.now-t.addedAt >= minOutageWait && t.GetProgress().IsSettled
-}
-
-func (m *Machine) applyOutagePolicy(t *tracker) {
-	if t.OnOutage == OutageSkip {
-		m.assumeRegistration(t)
-	} else {
-		m.endTracker(t, Canceled)
-	}
+	return m.IsLedgerDown && t.isRegistration && t.CancelsOnOutage && m.now-t.addedAt >= minOutageWait && t.GetProgress().IsSettled
 }

@@ -85,9 +85,9 @@ func TestOutcomeRule(t *testing.T) {
 	const pending = Result(255)
 	twoIssuers := label.NewSet(2, 3)
 	for _, test := range []struct {
-		issuers       label.Set
-		onOutage      OutagePolicy
-		settledHeight uint64
+		issuers         label.Set
+		cancelsOnOutage bool
+		settledHeight   uint64
 		// steps must give expected with the last one, and no result before it.
 		steps    string
 		expected Result
@@ -118,14 +118,12 @@ func TestOutcomeRule(t *testing.T) {
 		{issuers: twoIssuers, steps: "A:registered A:faulty B:retired D:retired", expected: Retired},
 		{issuers: label.NewSet(destinationLedger), steps: "D:retired", expected: Retired},
 
-		{issuers: twoIssuers, onOutage: OutageCancel, steps: "A:down D:settled", expected: Canceled},
-		{issuers: twoIssuers, onOutage: OutageSkip, steps: "A:down B:pruned D:settled", expected: Saved},
-		{issuers: twoIssuers, onOutage: OutageSkip, steps: "A:down D:settled", expected: pending},
+		{issuers: twoIssuers, cancelsOnOutage: true, steps: "A:down D:settled", expected: Canceled},
 
 		{issuers: twoIssuers, settledHeight: 7, steps: "A:accepted B:accepted-at-one B:accepted", expected: Saved},
 		{issuers: twoIssuers, settledHeight: 7, steps: "A:accepted D:retired", expected: Retired},
 	} {
-		script := startOrderScript(t, &Operation{Issuers: test.issuers, OnOutage: test.onOutage, SettledHeight: test.settledHeight})
+		script := startOrderScript(t, &Operation{Issuers: test.issuers, CancelsOnOutage: test.cancelsOnOutage, SettledHeight: test.settledHeight})
 		for step := range strings.FieldsSeq(test.steps) {
 			if results := script.listResults(); results != nil {
 				t.Errorf("%s: results are %v before %s, expected none", test.steps, results, step)

@@ -38,7 +38,7 @@ type Machine struct {
 	Pacer Pacer
 	// Suspect is the replica that was last slow or wrong. It is asked last.
 	Suspect uint8
-	// IsLedgerDown makes the next scans apply each Operation.OnOutage.
+	// IsLedgerDown makes the next scans apply each Operation.CancelsOnOutage.
 	IsLedgerDown bool
 
 	host     Host

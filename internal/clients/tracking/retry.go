@@ -44,7 +44,7 @@ func (m *Machine) advanceTracker(t *tracker) {
 	case m.isExcluded(t):
 		m.skipTracker(t)
 	case m.hasOutage(t):
-		m.applyOutagePolicy(t)
+		m.endTracker(t, Canceled)
 	case t.isExpired():
 		if m.now >= t.retryAt || t.isSourcePruned.Load() && m.now >= t.retryAt-sourceProofTimeout+prunedSourceTimeout {
 			m.endTracker(t, Expired)

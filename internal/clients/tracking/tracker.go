@@ -22,7 +22,8 @@ type Operation struct {
 	ID receipt.OrderID
 	// Destination is the ledger that decides the request.
 	Destination label.LedgerID
-	OnOutage    OutagePolicy
+	// CancelsOnOutage ends a settled order with Canceled if one of its issuers is down.
+	CancelsOnOutage bool
 	// Issuers are those of the order's header. If it is empty, the destination's decision is final.
 	Issuers label.Set
 	// SettledHeight is 0 unless the order's header names no issuers. It is then the destination's block that has settled

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -63,6 +64,24 @@ func TestReleasedNetworks(t *testing.T) {
 	}
 }
 
+func TestTradeProofsOfReleasesNameTheirUncertifiedIssuers(t *testing.T) {
+	t.Parallel()
+	for _, release := range []string{"release-4", "release-5"} {
+		user := extractProfile(t, filepath.Join("testdata", "releases", release, "profile.tar.gz"))
+		paths, _ := filepath.Glob(user.joinPath("proofs", "*", "*.json"))
+		dependentCount := 0
+		for _, path := range paths {
+			if trade := runForResult[display.ProvenTrade](user, "proof", "verify", path); !trade.DependsOn.IsEmpty() {
+				dependentCount++
+				requireContains(t, user.runCommand("proof", "verify", path), "The proof has no certificate of the issuer")
+			}
+		}
+		if dependentCount == 0 {
+			t.Errorf("%s: none of %d proofs has depends_on, expected it for the sales to another ledger", release, len(paths))
+		}
+	}
+}
+
 // startReleasedNetwork moves the replicas to free ports, and restores one from the stored backup.
 func startReleasedNetwork(t *testing.T, archivePath string) profile {
 	user, network := prepareReleasedNetwork(t, archivePath)
@@ -70,11 +89,16 @@ func startReleasedNetwork(t *testing.T, archivePath string) profile {
 	return user
 }
 
-func prepareReleasedNetwork(t *testing.T, archivePath string) (profile, *devnet.Network) {
+func extractProfile(t *testing.T, archivePath string) profile {
 	user := newProfile(t)
 	if output, err := exec.Command("tar", "-xf", archivePath, "-C", user.directory).CombinedOutput(); err != nil {
 		t.Fatalf("extract %s: %v\n%s", archivePath, err, output)
 	}
+	return user
+}
+
+func prepareReleasedNetwork(t *testing.T, archivePath string) (profile, *devnet.Network) {
+	user := extractProfile(t, archivePath)
 	backup, err := os.Stat(user.joinPath("backup"))
 	requireNoError(t, err)
 	if time.Now().Before(backup.ModTime()) {
