@@ -146,13 +146,13 @@ func (r Rule) AppendStateSigners(signers []PublicKey, state *State) []PublicKey 
 	}
 }
 
-// Authorize sets the Authorization of each locked input, whose state is at the same index of states, to the one that
-// allows i at time now. It leaves RuleOwner where none does, so that the source rejects the order with the reason.
+// Authorize gives each locked input that has no Authorization the one that allows i at time now. states has the states
+// of the inputs. It leaves RuleOwner where none does, so that the source rejects the order with the reason.
 func (i *Item) Authorize(states []State, now Timestamp) {
 	for index := range i.Inputs {
 		state, rule := &states[index], RuleOwner
 		switch {
-		case !state.Terms.HasLock() || state.Terms.HasFreeze():
+		case !state.Terms.HasLock() || state.Terms.HasFreeze() || i.Inputs[index].Authorization != nil:
 		case state.Terms.Lock.IsExpired(now):
 			rule = RuleExpiredLock
 		case i.Type == Transfer && i.Terms == nil:
@@ -160,11 +160,18 @@ func (i *Item) Authorize(states []State, now Timestamp) {
 		case i.Type == Split:
 			rule = RuleOwnerAndHolder
 		}
-		i.Inputs[index].Authorization = nil
 		if rule != RuleOwner {
 			i.Inputs[index].Authorization = &Authorization{rule, rule.AppendStateSigners(nil, state)}
 		}
 	}
+}
+
+// GetNamedHolder returns the signer that i names as the holder of its lock, or nil.
+func (i *Input) GetNamedHolder() *PublicKey {
+	if rule := i.GetRule(); rule != RuleHolder && rule != RuleOwnerAndHolder || len(i.Authorization.Signers) == 0 {
+		return nil
+	}
+	return &i.Authorization.Signers[len(i.Authorization.Signers)-1]
 }
 
 // HasSigner reports whether key is one of Signers.

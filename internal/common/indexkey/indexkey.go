@@ -109,28 +109,42 @@ func AppendStatementKeys(keys []uint64, statement *transition.Statement) []uint6
 	return keys
 }
 
-// AppendEventOwnerKeys appends the keys of the owners that event names, and the keys of AppendWarrantDigitKeys,
+// AppendEventOwnerKeys appends the keys of the owners and holders that event names, and the keys of AppendWarrantDigitKeys,
 // which are not among the keys of the execution either.
 func AppendEventOwnerKeys(keys []uint64, event *message.Event) []uint64 {
 	if event.Kind == message.EventReadResult { // Anyone can cause one, and no feed has it.
 		return keys
 	}
 	for index := range event.Receipts {
-		keys = append(keys, ForOwner(event.Receipts[index].State.Owner[:]))
+		state := &event.Receipts[index].State
+		keys = append(keys, ForOwner(state.Owner[:]))
+		if state.Terms.HasLock() {
+			keys = append(keys, ForOwner(state.Terms.Lock.Holder[:]))
+		}
 	}
 	for index := range event.Inputs {
-		keys = append(keys, ForOwner(event.Inputs[index].OwnerPrefix[:]))
+		input := &event.Inputs[index]
+		keys = append(keys, ForOwner(input.OwnerPrefix[:]))
+		if input.HasHolder() {
+			keys = append(keys, ForOwner(input.HolderPrefix[:]))
+		}
 	}
 	return AppendWarrantDigitKeys(keys, event)
 }
 
-// AppendRequestOwnerKeys appends the keys of the owners of request's inputs, which a source's events do not name.
+// AppendRequestOwnerKeys appends the keys of the owners and named holders of request's inputs, which a source's events do not name.
 func AppendRequestOwnerKeys(keys []uint64, request *message.Request) []uint64 {
+	if request.HasHolder() {
+		keys = append(keys, ForOwner(request.Holder[:]))
+	}
 	if request.Kind == message.RequestRedeem {
 		return append(keys, ForOwner(request.Input.Owner[:]))
 	}
 	for _, input := range request.Order.Inputs {
 		keys = append(keys, ForOwner(input.Owner[:]))
+		if holder := input.GetNamedHolder(); holder != nil {
+			keys = append(keys, ForOwner(holder[:]))
+		}
 	}
 	return keys
 }

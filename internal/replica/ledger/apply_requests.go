@@ -59,6 +59,9 @@ func (l *Ledger) handleRequest(prepared *PreparedRequest) {
 		l.source.HandleRead(id, request.ReceiptIDs)
 	case message.RequestCancel:
 		l.destination.HandleCancel(id, &request.cancelledID)
+	case message.RequestSuspendOwner:
+		l.context.SuspendOwner(&request.Owner, request.Deadline)
+		l.context.AcknowledgeRequest(id)
 	case message.RequestIssue:
 		l.issuer.HandleIssue(id, request.issuance)
 	case message.RequestMigrateWarrants:
@@ -67,7 +70,7 @@ func (l *Ledger) handleRequest(prepared *PreparedRequest) {
 		l.issuer.HandleAcceptWarrantGaps(id, request.GapCount)
 	case message.RequestRedeem:
 		l.context.OwnerKeys = indexkey.AppendRequestOwnerKeys(l.context.OwnerKeys, &request.Request)
-		l.issuer.HandleRedeem(id, &request.Input)
+		l.issuer.HandleRedeem(id, &request.Request)
 	case message.RequestRelay:
 		for index := range request.relayed {
 			request.relayed[index].loadMessage(0, &l.received)

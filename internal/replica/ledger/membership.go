@@ -28,6 +28,7 @@ func (l *Ledger) handleUpdateManifest(id receipt.OrderID, request *requestBody) 
 	previousLedgers := context.Known
 	context.PutManifest(request.manifest, request.Payload)
 	context.CompleteRequest(&message.Event{Kind: message.EventManifestUpdated, ID: id, Payload: request.Payload})
+	l.issuer.RetryStepsOfKeys(request.manifest.ListKeys(proof.AuthorityHolder))
 	admitted := context.Known.Subtract(previousLedgers)
 	if admitted.IsEmpty() {
 		return

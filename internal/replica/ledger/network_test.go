@@ -154,6 +154,7 @@ func newNetwork(t testing.TB, policies []proof.Policies, dishonest label.Set, me
 		onEvent: func(label.LedgerID, *message.Event) {}, onMessage: func(label.LedgerID, sentMessage) {}, onBlock: func(*blockOutput) {},
 	}
 	manifest := newManifest(policies)
+	n.checker.RecordManifest(manifest)
 	for index := range policies {
 		n.addLedger(manifest, !dishonest.Contains(label.LedgerID(index)), memoryBytes)
 	}

@@ -93,7 +93,6 @@ func TestPlantedTransferBugs(t *testing.T) {
 		{"taint", "state/view_receipts.go", "source.Label.Ledgers().Intersect(s.Faulty)", "label.Set{}"},
 		{"received_label", "destination/messages.go", "r.CheckLabel(header, ledgers, disputedBy)", "message.ReasonNone"},
 		{"issuers_at_destination", "destination/settlement.go", "order.Header.HasIssuersOf(s.states)", "true"},
-		{"terms_at_destination", "destination/settlement.go", "!block.AcceptsTerms(item, &item.Inputs[index], input)", "false"},
 		{"held_export", "destination/settle.go", "reason := r.checkExport(export)", "reason := message.ReasonNone"},
 		{"channel_clock", "destination/messages.go", " && deadline.Add(-message.MaxLifetime) <= clock", ""},
 		{"deadline", "destination/evaluation.go", "r.Block.Time > order.id.Deadline()", "false"},
@@ -108,7 +107,6 @@ func TestPlantedTransferBugs(t *testing.T) {
 		{"second_spend", "issuer/statements.go", "r.entry.phase != entryResting || ", ""},
 		{"input_count", "issuer/reservation.go", "len(v.inputs) == v.inputCount && ", ""},
 		{"declined_step", "issuer/statements.go", "r.step.isDeclined || r.step.outline.mode != receipt.ModeFast", "false"},
-		{"terms_at_issuer", "issuer/step.go", "s.isDeclined = !block.AcceptsTerms(", "_ = !block.AcceptsTerms("},
 		{"author_of_notice", "issuer/registration.go", "case reserved.destination != author:", "case false:"},
 		{"first_input_of_merge", "issuer/registration.go", "input.position.Index > 0", "false"},
 		{"author_of_forget", "issuer/registration.go", "label.LedgerID(value[0]) == forget.Author", "len(value) > 0"},
@@ -137,5 +135,25 @@ func TestPlantedRetirementBugs(t *testing.T) {
 		{"removed_has_only_retired", "TestRetirementLabel", anyFailure, rules, "r.Known.Subtract(label.NewSet(r.ID))", "r.Retired"},
 		{"decision_waits_for_clock", "retired_source", unsound, "destination/pruning.go", " && !r.Retired.Contains(source)", ""},
 		{"retired_ledger_settles", "TestRetirementStops", "expected no settlement", "destination/evaluation.go", "r.IsSelfRetired()", "false"},
+	})
+}
+
+// TestPlantedTermsBugs removes one check of terms, and expects a script to fail.
+func TestPlantedTermsBugs(t *testing.T) {
+	const checks, rules = "../../../proof/terms.go", receiptDirectory + "authorization.go"
+	runPlantedBugs(t, []plantedBug{
+		{"owner_sells_locked_receipt", "terms", unsound, rules, "return !terms.HasLock() && !terms.HasFreeze() &&", "return !terms.HasFreeze() &&"},
+		{"anybody_is_the_holder", "terms", unsound, rules, "return slices.Equal(signers, r.AppendStateSigners(make([]PublicKey, 0, 2), state))", "return true"},
+		{"separation_changes_only_the_id", "terms", different + "|" + unsound, rules, "len(state.Backing) > 1 && ", ""},
+		{"redemption_ignores_holder_signature", "terms", different, "prepare_request.go", "addSignature(&body.Holder, &body.HolderSignature)", ""},
+		{"redemption_ignores_freeze", "terms_freeze", different + "|not ACTIVE", checks, "switch terms := state.Terms; {\n\tcase terms.HasFreeze():", "switch terms := state.Terms; {\n\tcase false:"},
+		{"anybody_freezes", "terms_freeze", unsound, checks, "case !slices.Equal(input.Authorization.Signers, m.NewAuthorization(rule, state).Signers):", "case false:"},
+		{"suspension_is_ignored", "terms_freeze", different + "|not ACTIVE", "source/export.go", "r.IsSuspended(&input.Owner, r.Block.Time) &&", "false &&"},
+		{"freeze_is_backdated", "terms_dishonest_controller", different, checks, "item.Terms.Freeze.Since < now", "false"},
+		{"holder_outlasts_expiry", "terms_dishonest_controller", different, checks, "state.Terms.Lock.IsExpired(now) && !isUnlock", "false && isUnlock"},
+		{"issuer_trusts_controller", "terms_dishonest_controller", different, "issuer/step.go", "s.isDeclined = !isAllowed ||", "s.isDeclined ="},
+		{"issuer_accepts_any_separation", "terms_separation", different, "issuer/parking.go", "return s.awaitedKey != nil &&", "return false &&"},
+		{"parked_separation_stays", "terms_separation", different, "issuer/parking.go", "r.wakeSteps(receipt.Digest(key))", "_ = key"},
+		{"reclaim_drops_terms", "terms_separation", unsound, "../../common/reclaim/replacement.go", " Terms: stranded.Terms,", ""},
 	})
 }

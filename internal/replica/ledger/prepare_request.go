@@ -170,6 +170,9 @@ func (p *preparer) addRequestSignatures(batch *signatureBatch, id receipt.OrderI
 	if body.Kind == message.RequestRedeem {
 		addSignature(&body.Input.Owner, &body.OwnerSignature)
 	}
+	if body.HasHolder() {
+		addSignature(&body.Holder, &body.HolderSignature)
+	}
 	if body.Kind == message.RequestCancel {
 		addSignature(&body.Signer, &body.OwnerSignature)
 	}

@@ -55,12 +55,7 @@ func (s *script) createOrder(a *arguments) {
 	if owner := a.getString("input-owner", ""); owner != "" {
 		order.Items[0].Inputs[0].Owner = s.getOwner(owner)
 	}
-	if holder := a.getString("lock", ""); holder != "" {
-		order.Items[0].Terms = &receipt.Terms{Lock: receipt.Lock{Holder: s.getOwner(holder), Purpose: receipt.PurposePledge}}
-	}
-	if signer := a.getString("separating-signer", ""); signer != "" {
-		order.Items[0].Inputs[0].Authorization = &receipt.Authorization{Rule: receipt.RuleSeparate, Signers: []receipt.PublicKey{s.getOwner(signer)}}
-	}
+	s.addTerms(a, &order, inputs)
 	s.completeHeader(a, &order, inputs)
 	created := signOrder(&order, inputs)
 	switch a.getString("signature", "valid") {

@@ -49,7 +49,7 @@ func (s *script) printEvent(at label.LedgerID, event *message.Event) {
 		fields = append(fields, s.formatRegistration(at, event))
 	case message.EventReclaimed:
 		for index, view := range event.Receipts {
-			fields = append(fields, s.names[event.Inputs[index].ID], s.names[view.State.Owner], formatBacking(view.State.Backing))
+			fields = append(fields, s.names[event.Inputs[index].ID], s.names[view.State.Owner], formatBacking(view.State.Backing), s.formatTerms(view.State.Terms))
 		}
 	case message.EventEndorsed:
 		fields = append(fields, s.names[event.Versions[0].ID], formatSet("dropped", event.Ledgers), formatSet("confirmed_by", event.ConfirmedBy))
@@ -132,7 +132,7 @@ func formatBacking(backing receipt.Backing) string {
 
 func (s *script) formatLiveFields(view *message.ReceiptView) []string {
 	return []string{
-		s.names[view.State.Owner], formatBacking(view.State.Backing), fmt.Sprint("confirmed=", view.Confirmed),
+		s.names[view.State.Owner], formatBacking(view.State.Backing), s.formatTerms(view.State.Terms), fmt.Sprint("confirmed=", view.Confirmed),
 		formatSet("label", view.Label.Ledgers()), formatSet("removed", view.Label.Removed),
 		formatSet("tainted_by", view.TaintedBy), formatSet("disputed_by", view.Label.DisputedBy),
 	}

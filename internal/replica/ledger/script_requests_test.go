@@ -69,7 +69,7 @@ func (s *script) issueReceipts(a *arguments) {
 	for _, name := range a.values {
 		request.Warrants = append(request.Warrants, message.Warrant{
 			Number: a.getString("warrant", name), Kind: a.getString("kind", "copper/A"),
-			Quantity: a.getInteger("quantity", 10), Owner: s.getOwner(a.getString("owner", "alice")),
+			Quantity: a.getInteger("quantity", 10), Owner: s.getOwner(a.getString("owner", "alice")), IsIndivisible: a.getBool("indivisible"),
 		})
 	}
 	states := request.ComputeIssuedStates(s.addressRequest(a.getLedger("ledger"), request))
@@ -84,7 +84,14 @@ func (s *script) redeemReceipt(a *arguments) {
 	state := s.findState(a.values[0])
 	request := &message.Request{Kind: message.RequestRedeem, Input: state.AsInput()}
 	request.Input.Owner = s.getOwner(a.getString("owner", s.names[state.Owner]))
-	request.OwnerSignature = symbolic.Signer(request.Input.Owner).Sign(s.addressRequest(state.Controller, request))
+	if holder := a.getString("holder", ""); holder != "" {
+		request.Holder = s.getOwner(holder)
+	}
+	id := s.addressRequest(state.Controller, request)
+	request.OwnerSignature, request.HolderSignature = symbolic.Signer(request.Input.Owner).Sign(id), symbolic.Signer(request.Holder).Sign(id)
+	if a.getBool("bad-holder-signature") {
+		request.HolderSignature[0]++
+	}
 	if a.getBool("bad-signature") {
 		request.OwnerSignature[0]++
 	}
@@ -164,6 +171,9 @@ func (s *script) defineState(a *arguments) {
 	}
 	if warrant := a.getString("indivisible", ""); warrant != "" {
 		state.Terms = &receipt.Terms{Warrant: warrant}
+	}
+	if a.getBool("without-terms") {
+		state.Terms = nil
 	}
 	if a.getBool("genuine") { // The checker knows only the outputs of whole orders.
 		s.checker.RecordIssue([]receipt.State{state})

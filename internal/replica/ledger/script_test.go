@@ -87,6 +87,9 @@ var scriptCommands = map[string]func(*script, *arguments){
 
 	"upgrade-ledgers":      func(s *script, _ *arguments) { s.upgradeLedgers() },
 	"cancel-order":         (*script).cancelOrder,
+	"suspend-owner":        (*script).suspendOwner,
+	"replace-key":          (*script).replaceKey,
+	"list-holdings":        (*script).printHoldings,
 	"find-registration":    (*script).printRegistration,
 	"list-registry":        (*script).printRegistry,
 	"seal-ledger":          (*script).sealNamedLedger,

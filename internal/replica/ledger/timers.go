@@ -76,6 +76,8 @@ func (l *Ledger) handleTimer(kind state.TimerKind, argument []byte, due receipt.
 		l.source.HandleDeferredReturn(argument)
 	case state.TimerTick:
 		l.source.MaybeSendTick(label.LedgerID(argument[0]))
+	case state.TimerSuspension:
+		context.MaybeDeleteSuspension((*receipt.PublicKey)(argument), context.Block.Time)
 	case state.TimerReadyStep:
 		l.issuer.HandleReadyStep(argument)
 	case state.TimerStepCheck:

@@ -59,7 +59,7 @@ func (s *Service) searchFeed(store *meter, parameters *api.FeedQuery, result *ap
 	if err != nil {
 		return err
 	}
-	filter, blockCount := ownerFilter{ledger: s.loop.ID().Ledger, owner: parameters.Owner}, 0
+	filter, blockCount := ownerFilter{ledger: s.loop.ID().Ledger, owner: parameters.Owner, isHolder: parameters.AsHolder}, 0
 	for index, height := range heights {
 		if height > parameters.ToHeight {
 			break
@@ -114,38 +114,67 @@ func (s *Service) readFeedBlock(store *meter, height uint64) (*feedBlock, error)
 	return block, nil
 }
 
-// ownerFilter selects the events of one block that concern an owner.
+// ownerFilter selects the events of one block that concern an owner, or a holder of locks.
 type ownerFilter struct {
 	ledger label.LedgerID
 	owner  receipt.PublicKey
+	// isHolder means that owner is the holder of the receipts' locks instead.
+	isHolder bool
 	// inputs holds the owner's inputs of each request in the block, because the
 	// events of a source do not name owners.
 	inputs map[receipt.OrderID][]receipt.ID
 	// namesOwner also holds the requests that have the owner's inputs only at other sources.
 	namesOwner map[receipt.OrderID]bool
+	// isSigned holds the requests in which this ledger has verified the owner's signature. Anybody can name other signers.
+	isSigned map[receipt.OrderID]bool
+}
+
+func (f *ownerFilter) matchesInput(request *message.Request, input *receipt.Input) bool {
+	if !f.isHolder {
+		return input.Owner == f.owner
+	}
+	holder := input.GetNamedHolder()
+	return holder != nil && *holder == f.owner || request.HasHolder() && request.Holder == f.owner
+}
+
+func (f *ownerFilter) matchesView(view message.ReceiptView) bool {
+	if f.isHolder {
+		return view.State.Terms.IsLockedTo(f.owner)
+	}
+	return view.State.Owner == f.owner
+}
+
+func (f *ownerFilter) matchesSettledInput(input message.SettledInput) bool {
+	if f.isHolder {
+		return input.HasHolder() && bytes.HasPrefix(f.owner[:], input.HolderPrefix[:])
+	}
+	return bytes.HasPrefix(f.owner[:], input.OwnerPrefix[:])
 }
 
 func (f *ownerFilter) selectRequests(network receipt.NetworkID, requests [][]byte) {
-	f.inputs, f.namesOwner = map[receipt.OrderID][]receipt.ID{}, map[receipt.OrderID]bool{}
+	f.inputs, f.namesOwner, f.isSigned = map[receipt.OrderID][]receipt.ID{}, map[receipt.OrderID]bool{}, map[receipt.OrderID]bool{}
 	var request message.Request
 	for _, encoded := range requests {
 		if !bytes.Contains(encoded, f.owner[:]) {
 			continue
 		}
 		var ids []receipt.ID
-		namesOwner := false
+		namesOwner, isSigned := false, false
 		for input := range archive.IterateInputs(&request, encoded) {
-			namesOwner = namesOwner || input.Owner == f.owner
+			if !f.matchesInput(&request, input) {
+				continue
+			}
+			namesOwner = true
 			// This ledger has verified only the signatures for its own inputs.
-			if input.Owner == f.owner && (request.Kind == message.RequestRedeem || input.Source == f.ledger) {
-				ids = append(ids, input.ID)
+			if request.Kind == message.RequestRedeem || input.Source == f.ledger {
+				ids, isSigned = append(ids, input.ID), isSigned || f.isHolder || input.HasSigner(f.owner)
 			}
 		}
 		if !namesOwner {
 			continue
 		}
 		id := request.ComputeID(network)
-		f.namesOwner[id] = true
+		f.namesOwner[id], f.isSigned[id] = true, isSigned
 		if ids != nil {
 			f.inputs[id] = ids
 		}
@@ -159,7 +188,7 @@ func (f *ownerFilter) appendEvents(events *blockdata.Events, result *api.EventsR
 	err := appendMatchingEvents(&events.Certified.Header, f.selectEvents(events.List), f.matches, result)
 	for index := firstIndex; index < len(result.Events); index++ {
 		event := &result.Events[index]
-		event.IsForeign = event.Event[0] == byte(message.EventRejected) && f.inputs[receipt.OrderID(event.Event[1:])] == nil
+		event.IsForeign = event.Event[0] == byte(message.EventRejected) && !f.isSigned[receipt.OrderID(event.Event[1:])]
 	}
 	return err
 }
@@ -201,7 +230,7 @@ func maybeConvertRefusal(earlier [][]byte, encoded []byte) []byte {
 func (f *ownerFilter) appendDispute(selected [][]byte, encodedNotice []byte) [][]byte {
 	notice, _ := message.ParseEvent(encodedNotice) // This ledger encoded it.
 	for _, view := range notice.Receipts {
-		if view.State.Owner == f.owner {
+		if f.matchesView(view) {
 			versions := []message.ReceiptVersion{{ID: view.State.ID, Version: view.State.Version}}
 			selected = append(selected, (&message.Event{Kind: message.EventDisputed, Ledger: notice.Ledger, Versions: versions}).AppendTo(nil))
 		}
@@ -214,15 +243,16 @@ func (f *ownerFilter) matches(part *message.Event) bool {
 	switch part.Kind {
 	case message.EventIssued, message.EventReclaimed:
 		part.ID = receipt.OrderID{} // It would give access to the other owners' receipts of an import or a retirement.
-		return part.Receipts[0].State.Owner == f.owner
+		return f.matchesView(part.Receipts[0])
 	case message.EventExported:
 		return slices.Contains(f.inputs[part.ID], part.Versions[0].ID)
 	case message.EventDisputed:
 		return true // appendDispute has checked the owner.
-	case message.EventRedeemed, message.EventRejected:
+	case message.EventRedeemed:
+		return f.namesOwner[part.ID] && !f.isHolder || f.matchesView(part.Receipts[0])
+	case message.EventRejected:
 		return f.namesOwner[part.ID]
 	default:
-		return slices.ContainsFunc(part.Receipts, func(view message.ReceiptView) bool { return view.State.Owner == f.owner }) ||
-			slices.ContainsFunc(part.Inputs, func(input message.SettledInput) bool { return bytes.HasPrefix(f.owner[:], input.OwnerPrefix[:]) })
+		return slices.ContainsFunc(part.Receipts, f.matchesView) || slices.ContainsFunc(part.Inputs, f.matchesSettledInput)
 	}
 }

@@ -35,7 +35,7 @@ func (s *Service) handleHoldings(q request, parameters api.HoldingsQuery) (respo
 		return response{}, err
 	}
 	start := uint64(parameters.RangeIndex) * api.HoldingsRangeSize
-	ids, isLastRange, readCount := s.config.Ledger.AppendOwnedIDs(nil, parameters.Owner, start, start+api.HoldingsRangeSize)
+	ids, isLastRange, readCount := s.config.Ledger.AppendOwnedIDs(nil, parameters.Owner, parameters.AsHolder, start, start+api.HoldingsRangeSize)
 	q.meter.work += holdingsRangeCost
 	q.meter.addWork(readCount, recordCost)
 	return newJSONResponse(api.HoldingsResult{ReceiptIDs: ids, IsLastRange: isLastRange}), nil

@@ -7,18 +7,18 @@ const (
 	minRecordSummary
 )
 
-// ScanMatching is ScanRange for the records with the given summary, and rarely others. It keeps
+// ScanMatching is ScanRange for the records whose summary equals summary in the bits of mask, and rarely others. It keeps
 // 2 bytes per slot, so that later scans read only the records that match or were written
 // meanwhile. summarize must be the same function in every call. readCount counts the slots read.
-func (t *Table) ScanMatching(start, end uint64, summary uint16, summarize func(key, value []byte) uint16, visit func(key, value []byte)) (isLastRange bool, readCount int) {
+func (t *Table) ScanMatching(start, end uint64, summary, mask uint16, summarize func(key, value []byte) uint16, visit func(key, value []byte)) (isLastRange bool, readCount int) {
 	if len(t.slabs) == 0 || start >= uint64(t.slabs[0].slotCount) {
 		return true, 0
 	}
-	s, summary := &t.slabs[0], max(summary, minRecordSummary)
+	s, summary := &t.slabs[0], max(summary, minRecordSummary)&mask
 	s.summaries = append(s.summaries, make([]uint16, max(0, int(s.slotCount)-len(s.summaries)))...)
 	summaries := s.summaries[start:min(end, uint64(s.slotCount))]
 	for offset, cached := range summaries {
-		if cached != unknownSummary && cached != summary {
+		if cached != unknownSummary && cached&mask != summary {
 			continue
 		}
 		readCount++
@@ -28,7 +28,7 @@ func (t *Table) ScanMatching(start, end uint64, summary uint16, summarize func(k
 		} else if cached == unknownSummary {
 			summaries[offset] = max(summarize(t.getKey(slot), t.getValue(slot)), minRecordSummary)
 		}
-		if summaries[offset] == summary {
+		if slot[0] == tagLive && summaries[offset]&mask == summary {
 			visit(t.getKey(slot), t.getValue(slot))
 		}
 	}

@@ -58,7 +58,7 @@ func (w *world) observeBlock(id label.LedgerID, events []message.Event, output *
 	for index := range events {
 		event := &events[index]
 		w.coverage["event."+event.Kind.String()]++
-		w.requireNoError(w.outcomes.ObserveEvent(id, event))
+		w.requireNoError(w.outcomes.ObserveEvent(id, w.nodes[id].blockTime, event))
 		order := w.ordersByID[event.ID]
 		switch event.Kind {
 		case message.EventSettled:

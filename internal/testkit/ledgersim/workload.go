@@ -167,7 +167,7 @@ func (w *world) submitRandomOrder() {
 	}
 }
 
-// submitInvalidOrder gives a signed order terms, or a header with wrong issuers, wrong counts or none. A dishonest
+// submitInvalidOrder gives a signed order terms that no rule allows, or a header with wrong issuers, wrong counts or none. A dishonest
 // destination can apply some of the latter in part, so every output goes to the owner of its input.
 func (w *world) submitInvalidOrder(unsigned receipt.Order, inputs []receipt.State) {
 	unsigned.Header.Mode, unsigned.Items = receipt.ModeConfirmed, nil
@@ -180,7 +180,7 @@ func (w *world) submitInvalidOrder(unsigned receipt.Order, inputs []receipt.Stat
 	other := byzantine.InventState(0, w.drawMember(allLedgers), sim.Owner(0), 0)
 	headerStates := drawElement(w, inputs[1:], inputs[:len(inputs)-1], append(slices.Clone(inputs), other), append(slices.Clone(inputs[1:]), other))
 	if unsigned.Items[0].Type == receipt.Transfer && w.drawPercent(20) {
-		unsigned.Items[0].Terms, headerStates = &receipt.Terms{Lock: receipt.Lock{Holder: sim.Owner(1), Purpose: receipt.PurposePledge}}, inputs
+		unsigned.Items[0].Terms, headerStates = &receipt.Terms{Warrant: "W-1"}, inputs
 	}
 	unsigned.SetIssuers(headerStates)
 	w.coverage["order.invalid"]++

@@ -76,6 +76,7 @@ func newDishonestNetwork(options Options, dishonest label.Set) *dishonestNetwork
 		return host
 	}
 	d.Simulation = New(options)
+	d.checker.RecordManifest(d.Manifest)
 	d.Dishonest, d.observer = dishonest, newChannelObserver(d)
 	d.challenger = newGapChallenger(d)
 	return d

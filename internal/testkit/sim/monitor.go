@@ -105,12 +105,12 @@ func (s *Simulation) observeCommit(node *Node, encodedHeader, encodedEvents []by
 	default:
 		s.Tracef("%s commits height %d in view %d", node, header.Height, certified.Certificate.View)
 		known.headers = append(known.headers, header)
-		s.observeEvents(node.ID.Ledger, encodedEvents)
+		s.observeEvents(node.ID.Ledger, header.Time, encodedEvents)
 		known.eventTimes = append(known.eventTimes, slices.Repeat([]receipt.Timestamp{header.Time}, len(known.events)-len(known.eventTimes))...)
 	}
 }
 
-func (s *Simulation) observeEvents(ledger label.LedgerID, encodedEvents []byte) {
+func (s *Simulation) observeEvents(ledger label.LedgerID, now receipt.Timestamp, encodedEvents []byte) {
 	for reader := codec.NewReader(encodedEvents); reader.Len() > 0; {
 		event, err := message.ParseEvent(reader.ReadBytes())
 		if err != nil {
@@ -122,7 +122,7 @@ func (s *Simulation) observeEvents(ledger label.LedgerID, encodedEvents []byte) 
 		if event.Kind == message.EventLedgerFaulty && event.Ledger != ledger {
 			s.faulty.Add(event.Ledger)
 		}
-		s.requireNoError(s.outcomes.ObserveEvent(ledger, &event))
+		s.requireNoError(s.outcomes.ObserveEvent(ledger, now, &event))
 		s.Tracef("  event %s %x", event.Kind, event.ID[8:12])
 		s.chains[ledger].events = append(s.chains[ledger].events, event)
 	}

@@ -127,6 +127,7 @@ func New(options Options) *Simulation {
 	}
 	s.Manifest.Sign(AuthoritySigner())
 	s.Client, s.outcomes = newClient(s), soundness.NewOrderChecker(s.Manifest.Network)
+	s.outcomes.RecordManifest(s.Manifest)
 	for _, node := range s.Nodes {
 		node.Start()
 	}

@@ -33,6 +33,8 @@ const (
 	SavedIsFinal            Invariant = "saved_is_final"
 	// OrdersFinish is not in the model, whose client needs no certificates.
 	OrdersFinish Invariant = "orders_finish"
+	// TermsEnforced is not in the model either, whose receipts have no terms.
+	TermsEnforced Invariant = "terms_enforced"
 )
 
 // Errorf returns an ErrViolation that names i.
@@ -43,6 +45,7 @@ func (i Invariant) Errorf(format string, arguments ...any) error {
 // OrderChecker checks the outcomes of orders against what the honest ledgers have committed. A
 // ledger that is retired without having lied is honest.
 type OrderChecker struct {
+	signerRules
 	network receipt.NetworkID
 	orders  []*orderRecord
 	byID    map[receipt.OrderID]*orderRecord
@@ -163,8 +166,8 @@ func (r *orderRecord) checkDecision() error {
 	return nil
 }
 
-// ObserveEvent takes the events of an honest ledger in order.
-func (c *OrderChecker) ObserveEvent(ledger label.LedgerID, event *message.Event) error {
+// ObserveEvent takes the events of an honest ledger in order, each with the time of its block.
+func (c *OrderChecker) ObserveEvent(ledger label.LedgerID, now receipt.Timestamp, event *message.Event) error {
 	record := c.byID[event.ID]
 	switch {
 	case event.Kind == message.EventIssued:
@@ -190,7 +193,7 @@ func (c *OrderChecker) ObserveEvent(ledger label.LedgerID, event *message.Event)
 		}
 		record.isPersisted = true
 		if record.issuers.Contains(ledger) {
-			return c.recordRegistration(ledger, record)
+			return c.recordRegistration(ledger, record, now)
 		}
 		return record.checkDecision()
 	case event.Kind == message.EventRegistered:
@@ -200,19 +203,19 @@ func (c *OrderChecker) ObserveEvent(ledger label.LedgerID, event *message.Event)
 		if event.Ledger != header.Destination || event.Ledgers != header.Issuers || !hasOutputs {
 			return ConditionsEnforced.Errorf("ledger %d certifies %+v, which does not match %v", ledger, event, record)
 		}
-		return c.recordRegistration(ledger, record)
+		return c.recordRegistration(ledger, record, now)
 	}
 	return nil
 }
 
-func (c *OrderChecker) recordRegistration(issuer label.LedgerID, record *orderRecord) error {
+func (c *OrderChecker) recordRegistration(issuer label.LedgerID, record *orderRecord, now receipt.Timestamp) error {
 	switch {
 	case record.registeredBy.Contains(issuer):
 		return OneController.Errorf("ledger %d has registered %v again", issuer, record)
 	case !record.isSigned:
 		return ConditionsEnforced.Errorf("ledger %d has registered %v, which its owners have not signed", issuer, record)
-	case slices.ContainsFunc(record.outputs, func(output receipt.State) bool { return output.Terms != nil && output.Backing.Contains(issuer) }):
-		return ConditionsEnforced.Errorf("ledger %d has registered %v, whose terms no rule enforces", issuer, record)
+	case !c.isAuthorizedAt(issuer, record, now):
+		return TermsEnforced.Errorf("ledger %d has registered %v, which lacks a required signer", issuer, record)
 	case record.declinedBy.Subtract(record.repeatedTo).Contains(issuer) && record.hasValidHeader():
 		return ConditionsEnforced.Errorf("ledger %d has declined and registered %v", issuer, record)
 	}
@@ -224,6 +227,22 @@ func (c *OrderChecker) recordRegistration(issuer label.LedgerID, record *orderRe
 		c.addHolding(issuer, &record.outputs[index], 1)
 	}
 	return record.checkDecision()
+}
+
+// isAuthorizedAt checks the inputs of record that carry the backing of issuer.
+func (c *OrderChecker) isAuthorizedAt(issuer label.LedgerID, record *orderRecord, now receipt.Timestamp) bool {
+	inputs := record.inputs
+	for index := range record.order.Items {
+		item := &record.order.Items[index]
+		outputs, _ := receipt.ApplyItem(nil, record.id, &record.order.Header, index, item, inputs[:len(item.Inputs)]) // An invalid item has none.
+		for _, input := range inputs[:len(item.Inputs)] {
+			if input.Backing.Contains(issuer) && !c.hasRequiredSigners(record.order, item, &input, outputs, now) {
+				return false
+			}
+		}
+		inputs = inputs[len(item.Inputs):]
+	}
+	return true
 }
 
 func (c *OrderChecker) addHolding(issuer label.LedgerID, state *receipt.State, sign int64) {

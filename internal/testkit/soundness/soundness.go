@@ -27,8 +27,9 @@ func (l Ledgers) collectIDs() label.Set { return label.NewSet(slices.Collect(map
 
 // Checker accumulates the ground truth of one run.
 type Checker struct {
+	signerRules
 	// genuineIssuers maps a state digest to the issuers whose share of it
-	// descends from an issuance through orders that the owners signed.
+	// descends from an issuance through orders that the required signers signed.
 	genuineIssuers map[receipt.Digest]label.Set
 	// genuineShares holds the same shares by what an EventReclaimed says of them.
 	genuineShares map[stateShare]bool
@@ -40,6 +41,7 @@ type stateShare struct {
 	receipt.Share
 	owner receipt.PublicKey
 	kind  string
+	terms receipt.Terms
 }
 
 // NewChecker returns a Checker that knows of no receipt.
@@ -54,21 +56,24 @@ func (c *Checker) RecordIssue(states []receipt.State) {
 	}
 }
 
-// RecordSignedOrder records an order that all its owners have signed, with the
+// RecordSignedOrder records an order that all its named signers have signed, with the
 // states of all its inputs. The orders that produced them must be recorded first.
 func (c *Checker) RecordSignedOrder(orderID receipt.OrderID, order *receipt.Order, states []receipt.State) {
 	for itemIndex := range order.Items {
 		item := &order.Items[itemIndex]
+		// An item that does not apply has no outputs to record.
+		outputs, _ := receipt.ApplyItem(nil, orderID, &order.Header, itemIndex, item, states[:len(item.Inputs)])
 		var forgedIssuers label.Set
 		for index, input := range item.Inputs {
 			genuine := c.genuineIssuers[input.Digest]
 			forgedIssuers = forgedIssuers.Union(states[index].Backing.Issuers().Subtract(genuine))
+			if !c.hasRequiredSigners(order, item, &states[index], outputs, receipt.Never) {
+				forgedIssuers = forgedIssuers.Union(genuine)
+			}
 			transit := receipt.TransitDigest(input.Digest, orderID, receipt.Position{Item: itemIndex, Index: index})
 			restored := receipt.RestoreState(&states[index], receipt.ReturnedDigest(transit))
 			c.recordState(&restored, genuine)
 		}
-		// An item that does not apply has no outputs to record.
-		outputs, _ := receipt.ApplyItem(nil, orderID, &order.Header, itemIndex, item, states[:len(item.Inputs)])
 		for index := range outputs {
 			c.recordState(&outputs[index], outputs[index].Backing.Issuers().Subtract(forgedIssuers))
 		}
@@ -80,16 +85,16 @@ func (c *Checker) recordState(state *receipt.State, genuineIssuers label.Set) {
 	c.genuineIssuers[state.Digest()] = genuineIssuers
 	for _, share := range state.Backing {
 		if genuineIssuers.Contains(share.Issuer) {
-			c.genuineShares[stateShare{message.ReceiptVersion{ID: state.ID, Version: state.Version}, share, state.Owner, state.Kind}] = true
+			c.genuineShares[stateShare{message.ReceiptVersion{ID: state.ID, Version: state.Version}, share, state.Owner, state.Kind, state.Terms.GetValue()}] = true
 		}
 	}
 }
 
-// RecordReclaim takes a new receipt for genuine if it has the owner, the kind and one share of a genuine state that it replaces.
+// RecordReclaim takes a new receipt for genuine if it has the owner, the kind, the terms and one share of a genuine state that it replaces.
 func (c *Checker) RecordReclaim(event *message.Event) {
 	for index, input := range event.Inputs {
 		state := &event.Receipts[index].State
-		if len(state.Backing) == 1 && c.genuineShares[stateShare{input.ReceiptVersion, state.Backing[0], state.Owner, state.Kind}] {
+		if len(state.Backing) == 1 && c.genuineShares[stateShare{input.ReceiptVersion, state.Backing[0], state.Owner, state.Kind, state.Terms.GetValue()}] {
 			c.recordState(state, state.Backing.Issuers())
 		}
 	}
@@ -174,7 +179,7 @@ func (c *Checker) checkBacking(honest Ledgers, selection string, isSelected func
 				return fmt.Errorf("makes the live receipts %s exceed what issuer %d has outstanding", selection, share.Issuer)
 			}
 			if !genuineIssuers.Contains(share.Issuer) {
-				return fmt.Errorf("is among the live receipts %s, but does not descend from issuer %d through signed orders", selection, share.Issuer)
+				return fmt.Errorf("is among the live receipts %s, but does not descend from issuer %d through orders with the required signers", selection, share.Issuer)
 			}
 		}
 		return nil

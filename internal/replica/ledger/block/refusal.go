@@ -49,9 +49,3 @@ func (c *Context) CheckLabel(header *receipt.OrderHeader, ledgers, disputedBy la
 	}
 	return message.ReasonNone
 }
-
-// AcceptsTerms is each role's check of an input beyond receipt.CheckAuthorization: the part that can depend on its clock or
-// manifest, and whose failure is therefore never evidence. No ledger accepts terms or named signers, because no client shows them.
-func AcceptsTerms(item *receipt.Item, input *receipt.Input, inputState *receipt.State) bool {
-	return item.Terms == nil && input.Authorization == nil && inputState.Terms == nil
-}

@@ -47,10 +47,8 @@ func (s *settlement) collectInputs() {
 		export := s.exports[next.exportIndex]
 		exported := &export.States[next.stateIndex]
 		s.states, s.labels = append(s.states, *exported), append(s.labels, &export.Labels[next.stateIndex])
-		s.inputs = append(s.inputs, message.SettledInput{
-			ReceiptVersion: message.ReceiptVersion{ID: exported.ID, Version: exported.Version},
-			OwnerPrefix:    [12]byte(exported.Owner[:]), Source: input.Source, SourceHeight: export.SenderHeight,
-		})
+		s.inputs = append(s.inputs, message.NewSettledInput(exported))
+		s.inputs[len(s.inputs)-1].SourceHeight = export.SenderHeight
 		next.stateIndex++
 	}
 }
@@ -73,9 +71,6 @@ func (s *settlement) computeOutputs() bool {
 		joined.CopyFrom(s.labels[firstInput])
 		for index := range item.Inputs {
 			input := &s.states[firstInput+index]
-			if !block.AcceptsTerms(item, &item.Inputs[index], input) {
-				return false
-			}
 			if index > 0 {
 				joined.Join(s.labels[firstInput+index])
 			}

@@ -12,6 +12,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -94,13 +95,13 @@ func (r *Rules) createReceipt(template *state.Record, value *receipt.State) {
 }
 
 // HandleRedeem retires a confirmed, ACTIVE receipt at its only issuer.
-func (r *Rules) HandleRedeem(id receipt.OrderID, input *receipt.Input) {
+func (r *Rules) HandleRedeem(id receipt.OrderID, request *message.Request) {
 	holder := &r.record
-	if reason := r.checkRedeem(input, holder); reason != message.ReasonNone {
+	if reason := r.checkRedeem(request, holder); reason != message.ReasonNone {
 		r.RejectRequest(id, reason)
 		return
 	}
-	r.digests.Delete(input.Digest[:])
+	r.digests.Delete(request.Input.Digest[:])
 	r.ReplaceWithTombstone(holder.ComputeKey(), state.Tombstone{Status: message.StatusRedeemed, Variant: r.ComputeTombstoneVariant(holder), Version: holder.State.Version})
 	total := r.getIssuerTotal(holder.State.Kind)
 	total.Redeemed.Add(total.Redeemed, new(big.Int).SetUint64(holder.State.Backing.Total()))
@@ -110,16 +111,18 @@ func (r *Rules) HandleRedeem(id receipt.OrderID, input *receipt.Input) {
 }
 
 // checkRedeem loads the input into holder and returns why it cannot be redeemed.
-func (r *Rules) checkRedeem(input *receipt.Input, holder *state.Record) message.Reason {
-	switch reason := r.LoadActiveInput(input, holder); {
+func (r *Rules) checkRedeem(request *message.Request, holder *state.Record) message.Reason {
+	switch reason := r.LoadActiveInput(&request.Input, holder); {
 	case reason != message.ReasonNone:
 		return reason
 	case holder.State.Backing.Issuers() != label.NewSet(r.ID):
 		return message.ReasonNotOnlyIssuer
 	case !holder.IsConfirmed():
 		return message.ReasonNotConfirmed
+	case r.IsSuspended(&holder.State.Owner, r.Block.Time):
+		return message.ReasonFrozen
 	}
-	return message.ReasonNone
+	return proof.CheckRedemptionTerms(request, &holder.State, r.Block.Time)
 }
 
 // ListIssuerTotals returns what this ledger has issued and redeemed, sorted by kind.

@@ -7,6 +7,7 @@ import (
 )
 
 // findMissingDigest returns the first digest that s consumes and that the registry lacks, or nil. reserved is that of its order.
+// An awaited key counts as a digest.
 func (r *Registry) findMissingDigest(s *step, reserved *reservation, buffer *entry) *consumedDigest {
 	for index := range s.consumed {
 		consumed := &s.consumed[index]
@@ -23,7 +24,22 @@ func (r *Registry) findMissingDigest(s *step, reserved *reservation, buffer *ent
 			return consumed
 		}
 	}
+	if r.lacksAwaitedKey(s) {
+		return &consumedDigest{receipt.Digest(*s.awaitedKey), s.consumed[0].state, s.author}
+	}
 	return nil
+}
+
+func (r *Registry) lacksAwaitedKey(s *step) bool {
+	return s.awaitedKey != nil && !r.shared.Manifest.IsAuthorityKey(*s.awaitedKey)
+}
+
+// RetryStepsOfKeys follows a manifest update. It applies the Exports that were parked on one of keys.
+func (r *Rules) RetryStepsOfKeys(keys []receipt.PublicKey) {
+	for _, key := range keys {
+		r.wakeSteps(receipt.Digest(key))
+	}
+	r.retryReadySteps()
 }
 
 func (r *Rules) findMissingDigest(s *step) *consumedDigest {

@@ -195,16 +195,14 @@ func (r *Rules) HandleReclaim(id receipt.OrderID, ids []receipt.ID, signature *r
 		if r.HasAnyRecord(replacement.ID) {
 			continue
 		}
-		replacement.Terms = stranded.Terms
 		if len(stranded.Backing) > 1 {
 			shared = append(shared, message.ReceiptView{Status: message.StatusActive, State: stranded.Clone(), Label: label.New(stranded.Controller)})
 		}
 		r.entries.DeleteRecord(stranded.ID[:])
 		r.createReceipt(&created, &replacement)
-		event.Inputs = append(event.Inputs, message.SettledInput{
-			ReceiptVersion: message.ReceiptVersion{ID: stranded.ID, Version: stranded.Version},
-			OwnerPrefix:    [12]byte(stranded.Owner[:]), Source: stranded.Controller, FirstOutput: len(event.Inputs), OutputCount: 1,
-		})
+		input := message.NewSettledInput(stranded)
+		input.FirstOutput, input.OutputCount = len(event.Inputs), 1
+		event.Inputs = append(event.Inputs, input)
 	}
 	if len(shared) > 0 { // Their owners cannot tell from the replacements what they have not got back.
 		r.EmitEvent(&message.Event{Kind: message.EventStranded, Receipts: shared})

@@ -48,8 +48,10 @@ func (r *Rules) HandleStatement(statement *block.Message) {
 				cause.Reason = message.ReasonIssuerDeclined
 			}
 		case r.applyStep(&r.step):
-			if r.step.isDeclined && !cause.IsSet() {
+			if r.step.hasInvalidItem && !cause.IsSet() {
 				cause.Reason = message.ReasonInvalidItem
+			} else if r.step.isDeclined && !r.step.hasInvalidItem {
+				cause.Reason = message.ReasonIssuerDeclined
 			}
 		default:
 			statement.EnsureDigests()
@@ -120,7 +122,7 @@ func (r *Rules) applyStep(s *step) bool {
 
 func (r *Rules) applyExport(s *step, reserved *reservation) bool {
 	input := &s.consumed[0].state
-	if _, isTaken := reserved.searchInput(s.positions[0]); isTaken || len(reserved.inputs) == receipt.MaxInputs {
+	if _, isTaken := reserved.searchInput(s.positions[0]); isTaken || len(reserved.inputs) == receipt.MaxInputs || r.lacksAwaitedKey(s) {
 		return false
 	}
 	if r.loadEntry(&input.ID, &r.entry) {

@@ -39,6 +39,10 @@ type step struct {
 	outline    orderOutline
 	// isDeclined makes an Export apply as inputDeclined. isMerged means that its input is merged.
 	isDeclined, isMerged bool
+	// hasInvalidItem is one cause of isDeclined. A parked step does not keep it.
+	hasInvalidItem bool
+	// awaitedKey is nil, or the signer of a fast split by issuer. That Export applies only once the key is known as the authority's.
+	awaitedKey *receipt.PublicKey
 	// positions is parallel to consumed, and firstOutputs gives the index of each one's first element of receiptIDs.
 	positions    []receipt.Position
 	firstOutputs []int
@@ -89,7 +93,7 @@ func (r *Rules) selectStep(statement *block.Message, sources []transition.Step) 
 	s.consumed, s.produced, s.receiptIDs = s.consumed[:0], s.produced[:0], s.receiptIDs[:0]
 	s.positions, s.firstOutputs, s.exported, s.outputs, s.preimages = s.positions[:0], s.firstOutputs[:0], s.exported[:0], s.outputs[:0], s.preimages[:0]
 	s.kind, s.author, s.holder, s.orderID = statement.Kind, statement.Author, sources[0].Holder, statement.OrderID
-	s.hasOutline, s.isDeclined, s.isMerged = header.NamesIssuers(), false, false
+	s.hasOutline, s.isDeclined, s.isMerged, s.hasInvalidItem, s.awaitedKey = header.NamesIssuers(), false, false, false, nil
 	for index := range sources {
 		if sources[index].Err != nil {
 			return false
@@ -142,7 +146,13 @@ func (s *step) addSourceStep(source *transition.Step, header *receipt.OrderHeade
 func (r *Rules) completeExportStep(export *block.Message, source *transition.Step) {
 	s, input, item := &r.step, &source.States[0], source.Item
 	s.exported, s.isMerged = input.AppendTo(s.exported), item.Type == receipt.Merge
-	s.isDeclined = !block.AcceptsTerms(item, &item.Inputs[source.Position.Index], input) || r.mustDeclineDeadline(export)
+	isAllowed := r.Manifest.CheckTerms(&export.Order.Header, item, source.Position.Index, input, r.Block.Time) == message.ReasonNone
+	if !isAllowed && s.outline.mode == receipt.ModeFast {
+		// It cannot be declined, and this issuer's manifest may be the older one. No other check applies to a valid fast Export.
+		s.awaitedKey = new(item.Inputs[source.Position.Index].Authorization.Signers[0])
+	} else {
+		s.isDeclined = !isAllowed || r.mustDeclineDeadline(export)
+	}
 	if s.isMerged {
 		share := input.SelectShare(r.ID)
 		share.ID, share.Version, share.Terms = receipt.DeriveID(export.OrderID, receipt.Position{Item: source.Position.Item}), 0, nil
@@ -152,7 +162,7 @@ func (r *Rules) completeExportStep(export *block.Message, source *transition.Ste
 	}
 	var err error
 	r.outputs, err = receipt.ApplyDecodedItem(r.outputs[:0], export.OrderID, &export.Order.Header, source.Position.Item, item, source.States)
-	s.isDeclined = s.isDeclined || err != nil
+	s.isDeclined, s.hasInvalidItem = s.isDeclined || err != nil, err != nil
 	for index := range r.outputs {
 		if r.outputs[index].Backing.Contains(r.ID) {
 			s.outputs = r.outputs[index].AppendTo(s.outputs)
@@ -164,6 +174,7 @@ func (r *Rules) completeExportStep(export *block.Message, source *transition.Ste
 const (
 	flagHasPreimages byte = 2 << iota
 	flagHasOutline
+	flagAwaitsKey
 )
 
 func (s *step) appendTo(buffer []byte) []byte {
@@ -173,6 +184,10 @@ func (s *step) appendTo(buffer []byte) []byte {
 		buffer = codec.AppendBytes(buffer, s.preimages)
 	} else if s.hasOutline {
 		*flags = flagHasOutline
+		if s.awaitedKey != nil {
+			*flags |= flagAwaitsKey
+			buffer = append(buffer, s.awaitedKey[:]...)
+		}
 		buffer = codec.AppendBool(codec.AppendBool(s.outline.appendTo(buffer), s.isDeclined), s.isMerged)
 		buffer = codec.AppendCount(codec.AppendBytes(codec.AppendBytes(buffer, s.exported), s.outputs), len(s.positions))
 		for index, position := range s.positions {
@@ -203,6 +218,11 @@ func (s *step) decode(value []byte) {
 	s.hasOutline, s.preimages, s.positions, s.firstOutputs = flags&flagHasOutline != 0, s.preimages[:0], s.positions[:0], s.firstOutputs[:0]
 	if flags&flagHasPreimages != 0 {
 		s.preimages = append(s.preimages, reader.ReadBytes()...)
+	}
+	s.awaitedKey = nil
+	if flags&flagAwaitsKey != 0 {
+		s.awaitedKey = new(receipt.PublicKey)
+		reader.ReadInto(s.awaitedKey[:])
 	}
 	if s.hasOutline {
 		s.outline.decode(&reader)

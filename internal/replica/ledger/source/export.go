@@ -90,6 +90,12 @@ func (r *Rules) loadInputs(orderID *receipt.OrderID, order *receipt.Order) messa
 		if reason := r.LoadActiveInput(input, loaded); reason != message.ReasonNone {
 			return reason
 		}
+		if reason := r.Manifest.CheckTerms(header, item, position.Index, &loaded.State, r.Block.Time); reason != message.ReasonNone {
+			return reason
+		}
+		if r.IsSuspended(&input.Owner, r.Block.Time) && input.HasSigner(input.Owner) {
+			return message.ReasonFrozen
+		}
 		loaded.Label.AddEdge(r.ID, header.Destination)
 		loaded.IsOutgoing, loaded.Outgoing = true, state.OutgoingInput{OrderID: *orderID, Destination: header.Destination, Position: position}
 		r.states, entryCount = append(r.states, loaded.State), entryCount+loaded.Label.Size()
@@ -101,8 +107,6 @@ func (r *Rules) loadInputs(orderID *receipt.OrderID, order *receipt.Order) messa
 			return message.ReasonNotConfirmed
 		case entryCount > maxExportLabelEntries:
 			return message.ReasonLabelsTooLarge
-		case receipt.CheckAuthorization(header, item, position.Index, &loaded.State) != nil || !block.AcceptsTerms(item, input, &loaded.State):
-			return message.ReasonInvalidItem
 		}
 	}
 	if !block.CollectIssuers(r.states).IsSubsetOf(header.Issuers) || len(r.states) == inputCount && !header.HasIssuersOf(r.states) {

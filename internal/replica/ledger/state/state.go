@@ -8,6 +8,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -52,6 +53,7 @@ type State struct {
 	announcements *table.Table // ledger -> its rules version and policy
 	retirements   *table.Table // retired ledger -> proof.Retirement
 	sealSenders   *table.Table // ledger -> the ledgers that have sent Sealed for it
+	suspensions   *table.Table // owner -> the time until which its own orders are rejected
 
 	Receipts      RecordTable  // receipt ID or slot key -> Record
 	OpenExports   *table.Table // order ID at a source -> the order's OUTGOING records, to which Receipts refers
@@ -82,6 +84,7 @@ func New(id label.LedgerID, genesis *proof.Manifest, limits Limits, store *table
 		announcements: store.NewBlobTable("announcements", 1),
 		retirements:   store.NewBlobTable("retirements", 1),
 		sealSenders:   store.NewBlobTable("seal_senders", 1),
+		suspensions:   store.NewTable("suspensions", len(receipt.PublicKey{}), 8),
 
 		Receipts:      DeclareRecordTable(store, "receipts", "receipt_tails"),
 		OpenExports:   store.NewBlobTable("open_exports", OrderIDSize),

@@ -35,4 +35,5 @@ const (
 	TimerRegistrationGroup TimerKind = 23 // end of a group of Registrations
 	TimerDigestCleanup     TimerKind = 24 // none
 	TimerNextBlock         TimerKind = 25 // none; it only causes a block
+	TimerSuspension        TimerKind = 26 // owner
 )

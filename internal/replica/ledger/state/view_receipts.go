@@ -94,18 +94,34 @@ func (v *View) ScanReceiptRange(start, end uint64, visit func(*message.ReceiptVi
 	return v.state.Receipts.Heads.ScanRange(start, end, func(key, head []byte) { visit(decodeView(key, head)) })
 }
 
-// AppendOwnedIDs appends the keys of owner's live receipts in the table slots from
-// start up to end, and reports whether no slot follows.
-// readCount is the number of records that it read.
-func (v *View) AppendOwnedIDs(ids []byte, owner receipt.PublicKey, start, end uint64) (_ []byte, isLastRange bool, readCount int) {
+// The summary of a record has summaryIsSet, summaryIsLocked if it has a lock, and other bits of its owner.
+const (
+	summaryIsSet    uint16 = 1 << 15
+	summaryIsLocked uint16 = 1 << 14
+)
+
+func summarizeOwner(owner *receipt.PublicKey) uint16 {
+	return binary.BigEndian.Uint16(owner[:])&^summaryIsLocked | summaryIsSet
+}
+
+// AppendOwnedIDs appends the keys of the live receipts that owner owns or, if isHolder, that are locked to it, in
+// the table slots from start up to end. It reports whether no slot follows. readCount is the number of records that it read.
+func (v *View) AppendOwnedIDs(ids []byte, owner receipt.PublicKey, isHolder bool, start, end uint64) (_ []byte, isLastRange bool, readCount int) {
 	// The owner may be in the tail, but StoreRecord always writes the head too.
 	summarize := func(key, head []byte) uint16 {
 		v.state.DecodeRecord(key, head, &v.buffer)
-		return binary.BigEndian.Uint16(v.buffer.State.Owner[:])
+		if v.buffer.State.Terms.HasLock() {
+			return summarizeOwner(&v.buffer.State.Owner) | summaryIsLocked
+		}
+		return summarizeOwner(&v.buffer.State.Owner)
 	}
-	isLastRange, readCount = v.state.Receipts.Heads.ScanMatching(start, end, binary.BigEndian.Uint16(owner[:]), summarize, func(key, head []byte) {
+	summary, mask := summarizeOwner(&owner), ^summaryIsLocked
+	if isHolder {
+		summary, mask = summaryIsLocked, summaryIsLocked
+	}
+	isLastRange, readCount = v.state.Receipts.Heads.ScanMatching(start, end, summary, mask, summarize, func(key, head []byte) {
 		v.state.DecodeRecord(key, head, &v.buffer)
-		if v.buffer.State.Owner == owner {
+		if found := &v.buffer.State; isHolder && found.Terms.IsLockedTo(owner) || !isHolder && found.Owner == owner {
 			ids = append(ids, key...)
 		}
 	})
