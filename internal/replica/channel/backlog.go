@@ -11,7 +11,7 @@ import (
 func (e *Endpoint) MeasureNewMessages(deliveries []*proof.Delivery) []int {
 	sizes, peers := make([]int, len(deliveries)), map[label.LedgerID]peerState{}
 	for index, delivery := range deliveries {
-		if !e.config.State.isAddressedHere(delivery) {
+		if !isAddressedTo(delivery, e.config.ID.Ledger, e.ledgerCount) {
 			continue
 		}
 		peer, found := peers[delivery.Sender()]
@@ -58,7 +58,7 @@ func (e *Endpoint) Backlogs() (backlogs []Backlog) {
 	return backlogs
 }
 
-// GetLinkedHeight returns the height of the highest header of peer that has delivered batches. No block may be uncommitted.
+// GetLinkedHeight returns the height of the highest header of peer that has delivered batches.
 func (e *Endpoint) GetLinkedHeight(peer label.LedgerID) uint64 {
 	if int(peer) >= len(e.peers) {
 		return 0

@@ -1,6 +1,8 @@
 package channel
 
 import (
+	"slices"
+
 	"github.com/tevora-clearing/tessera/internal/common/batchhash"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/wire"
@@ -86,9 +88,10 @@ func (s *State) closeBatch(to label.LedgerID) {
 
 	batch := outboxBatch{height: s.height, sentBytes: peer.sentBytes, digest: open.digest, before: peer.sent}
 	s.record = wire.AppendBatchPrefix(batch.appendPrefix(s.record[:0], peer.sentCount), s.time, len(open.messages))
-	s.record = append(s.record, open.encoded...)
+	record := append(slices.Clip(s.record), open.encoded...)
 	key := makeOutboxKey(to, peer.sentCount)
-	s.outbox.Put(key[:], s.record)
+	s.outbox.Put(key[:], record)
+	s.output.batches = append(s.output.batches, sentBatch{to, record})
 
 	peer.sent.addBatch(peer.sentCount, open.digest)
 	if countUpdatedLevels(peer.sentCount) > 1 {

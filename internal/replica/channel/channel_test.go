@@ -278,3 +278,36 @@ func BenchmarkDelivery(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(deliveryCount), "ns/delivery")
 	b.ReportMetric(float64(byteCount)/float64(deliveryCount), "bytes/delivery")
 }
+
+func TestOnlyUncachedBatchesWaitForTheTables(t *testing.T) {
+	network := newTestNetwork(t, 3, DefaultOptions())
+	sender := network.ledgers[0]
+	sender.commitBlock(true, 1)
+	network.takePackets()
+	sender.restartEndpoints()
+	sender.isExecuting = true
+	sender.commitBlock(true, 1, 2)
+	packets := network.takePackets()
+	if len(packets) != 1 || packets[0].to.Ledger != 2 || len(sender.deferredEvents) != 1 {
+		t.Fatalf("%d frames are sent and %d events deferred during an execution, expected one frame to ledger 2 and one event", len(packets), len(sender.deferredEvents))
+	}
+	sender.isExecuting = false
+	sender.deferredEvents[0]()
+	packets = network.takePackets()
+	if len(packets) != 1 || len(mustParse(t, packets[0]).Batches) != 2 {
+		t.Errorf("%d frames are sent after the execution, expected one with both batches for ledger 1", len(packets))
+	}
+}
+
+func TestOutboxCacheEvictsFromTheLargestOutbox(t *testing.T) {
+	var cache outboxCache
+	record := make([]byte, 1<<20)
+	cache.addRecord(0, record)
+	for range 2 * maxCachedOutboxBytes / len(record) {
+		cache.addRecord(1, record)
+	}
+	cache.evictExcess()
+	if cache.sizeBytes > maxCachedOutboxBytes || len(cache.getRecords(0)) != 1 {
+		t.Errorf("the cache has %d bytes and %d records of peer 0, expected at most %d and 1", cache.sizeBytes, len(cache.getRecords(0)), maxCachedOutboxBytes)
+	}
+}

@@ -13,17 +13,17 @@ const congestionDelay = 2 * time.Second
 
 // FindCongestedPeers returns the peers that acknowledge batches, but more slowly
 // than they are sent. A silent peer is not congested: it becomes unresponsive.
-// Call it right after HandleCommit.
+// After a restart, only the batches of later blocks count.
 func (e *Endpoint) FindCongestedPeers() (congested label.Set) {
 	limit := e.certified.Header.Time.Add(-congestionDelay)
 	for index := range e.peers {
-		id, peer, sender := label.LedgerID(index), &e.peers[index], &e.senders[index]
-		if peer.sentCount == peer.acknowledgedCount || peer.waitingSince <= limit || sender.minBatchTime >= limit {
+		id, peer := label.LedgerID(index), &e.peers[index]
+		cachedCount := uint64(len(e.outboxes.getRecords(id)))
+		if cachedCount == 0 || peer.waitingSince <= limit {
 			continue
 		}
-		oldest := codec.NewReader(e.config.State.readBatch(id, peer.acknowledgedCount+1).encoded)
-		sender.minBatchTime = receipt.Timestamp(oldest.ReadUint64())
-		if sender.minBatchTime < limit {
+		oldest := codec.NewReader(e.readBatch(id, peer.sentCount-cachedCount+1).encoded)
+		if receipt.Timestamp(oldest.ReadUint64()) < limit {
 			congested.Add(id)
 		}
 	}

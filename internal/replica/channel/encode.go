@@ -11,21 +11,24 @@ const deliveryOverheadBytes = 544
 // encodeBatches returns a frame with the committed batches after the first
 // count, up to DeliveryBytes, and the channel's count and bytes at their end.
 func (e *Endpoint) encodeBatches(id label.LedgerID, count uint64) (frame []byte, endCount, endBytes uint64) {
-	state, peer, delivery := e.config.State, &e.peers[id], &e.outgoing
-	// An executed block may have applied an acknowledgement that is not yet committed.
-	state.refreshCache()
-	baseHeight := state.peers[id].acknowledgedHeight
-	acknowledged := state.peers[id].acknowledgedCount
+	peer, delivery := &e.peers[id], &e.outgoing
+	baseHeight, acknowledged := peer.acknowledgedHeight, peer.acknowledgedCount
+	if !e.isOutboxCached(id) {
+		// An executed block may have applied an acknowledgement that is not yet committed.
+		state := e.config.State
+		state.refreshCache()
+		baseHeight, acknowledged = state.peers[id].acknowledgedHeight, state.peers[id].acknowledgedCount
+	}
 	if acknowledged >= peer.sentCount {
 		return e.encodeAcknowledgement(id), peer.sentCount, peer.sentBytes
 	}
 	count = max(count, acknowledged)
 	if count > acknowledged {
-		baseHeight = state.readBatch(id, count).height
+		baseHeight = e.readBatch(id, count).height
 	}
 	e.batchBytes = e.batchBytes[:0]
 	for endCount = count; endCount < min(peer.sentCount, count+proof.MaxDeliveryBatches); endCount++ {
-		batch := state.readBatch(id, endCount+1)
+		batch := e.readBatch(id, endCount+1)
 		if endCount == count {
 			delivery.Previous = batch.before[0]
 		} else if len(e.batchBytes)+len(batch.encoded) > e.options.DeliveryBytes {
@@ -34,9 +37,22 @@ func (e *Endpoint) encodeBatches(id label.LedgerID, count uint64) (frame []byte,
 		e.batchBytes, endBytes = append(e.batchBytes, batch.encoded...), batch.sentBytes
 	}
 	delivery.FirstSequence = count
-	delivery.Steps = appendSteps(delivery.Steps[:0], peer, endCount, func(count uint64) outboxBatch { return state.readBatch(id, count) })
-	state.readLinks(&delivery.Links, baseHeight, e.certified.Header.Height)
+	delivery.Steps = appendSteps(delivery.Steps[:0], peer, endCount, func(count uint64) outboxBatch { return e.readBatch(id, count) })
+	e.readLinks(&delivery.Links, baseHeight)
 	return e.encodeFrame(id, int(endCount-count), e.batchBytes), endCount, endBytes
+}
+
+// readLinks sets links to extend the committed header back to baseHeight, within MaxDeliveryLinks.
+func (e *Endpoint) readLinks(links *proof.Links, baseHeight uint64) {
+	height := e.certified.Header.Height
+	links.Bodies = links.Bodies[:0]
+	for linked := max(baseHeight+1, height-min(height, proof.MaxDeliveryLinks)); linked < height; linked++ {
+		link := &e.links[linked%linkSlotCount]
+		if len(links.Bodies) == 0 {
+			links.Base = link.parent
+		}
+		links.Bodies = append(links.Bodies, link.body)
+	}
 }
 
 func (e *Endpoint) encodeAcknowledgement(id label.LedgerID) []byte {

@@ -21,6 +21,9 @@ type Config struct {
 	Send func(to proof.ReplicaID, frame []byte)
 	// RunParallel calls work for each index below count and waits for all calls.
 	RunParallel func(count int, work func(index int))
+	// IsExecuting and RunWithTables are those of eventloop.Loop. Only batches that are not cached need them.
+	IsExecuting   func() bool
+	RunWithTables func(sizeBytes int, event func())
 	// WallTime reads the replica's clock.
 	WallTime func() receipt.Timestamp
 }
@@ -34,8 +37,8 @@ type Counters struct {
 }
 
 // Endpoint is one replica's end of its ledger's channels. It acts only on
-// committed state, so its methods other than HandleCommit may be called while a
-// block is executed but not committed. It is not safe for concurrent use.
+// committed state, so its methods may be called while later blocks are executed.
+// It is not safe for concurrent use.
 type Endpoint struct {
 	Counters Counters
 
@@ -43,16 +46,21 @@ type Endpoint struct {
 	options Options
 	view    uint64
 
-	// certified is the last committed header; peers and leaves are its state.
-	certified proof.CertifiedHeader
-	peers     []peerState
-	leaves    []proof.Hash
+	// certified is the last committed header; the following fields are its state.
+	certified   proof.CertifiedHeader
+	peers       []peerState
+	leaves      []proof.Hash
+	ledgerCount int
+	links       [linkSlotCount]headerLink
+	outboxes    outboxCache
+	// isAwaitingTables is set while a send from the tables waits for the execute stage.
+	isAwaitingTables bool
 	// tree is over leaves if treeHeight is the committed height. Only a replica that sends builds it.
 	tree       merkle.Tree
 	treeHeight uint64
 
-	senders []sender // By peer, like queues.
-	nextDue clock.Instant
+	senders             []sender // By peer, like queues.
+	advancedAt, nextDue clock.Instant
 	// extraHoldTime is set once a second, at rateTime, from the growth of DeliveriesSent beyond rateCount.
 	extraHoldTime time.Duration
 	rateTime      clock.Instant
@@ -79,7 +87,7 @@ type Endpoint struct {
 func NewEndpoint(config Config) *Endpoint {
 	return &Endpoint{
 		config: config, options: config.State.options, nextDue: clock.Never, pendingSince: clock.Never, maxForwardBytes: forwardWindowBytes,
-		penalties: map[proof.ReplicaID]clock.TokenBucket{},
+		penalties: map[proof.ReplicaID]clock.TokenBucket{}, ledgerCount: config.State.countLedgers(),
 	}
 }
 
@@ -90,14 +98,16 @@ func (e *Endpoint) getPeer(id label.LedgerID) *peerState {
 	return &emptyPeer
 }
 
-// HandleCommit tells e that State is that of certified, with no open
-// transaction. Heights may be skipped. It sends nothing: Advance does.
-func (e *Endpoint) HandleCommit(now clock.Instant, certified *proof.CertifiedHeader) {
-	state := e.config.State
-	state.refreshCache()
+// HandleCommit takes the next committed block. If output is nil, heights may be skipped, and
+// State must be that of certified, with no open transaction. It sends nothing: Advance does.
+func (e *Endpoint) HandleCommit(now clock.Instant, certified *proof.CertifiedHeader, output *BlockOutput) {
+	if output == nil {
+		e.loadState()
+	} else {
+		e.applyOutput(certified.Header.Height, output)
+	}
 	isNewView := certified.Certificate.View != e.certified.Certificate.View
 	e.certified = *certified
-	e.peers, e.leaves = append(e.peers[:0], state.peers...), append(e.leaves[:0], state.leaves...)
 	e.updateSenders(now, isNewView)
 	e.pruneQueues(now)
 	e.isForwardDue = true

@@ -144,7 +144,7 @@ func (e *Endpoint) parseDelivery(now clock.Instant, from proof.ReplicaID, encode
 
 func (e *Endpoint) queueDelivery(now clock.Instant, from proof.ReplicaID, delivery *proof.Delivery) error {
 	id, isForwarded := delivery.Sender(), from.Ledger == e.config.ID.Ledger
-	if !e.config.State.isAddressedHere(delivery) || (from.Ledger != id && !isForwarded) {
+	if !isAddressedTo(delivery, e.config.ID.Ledger, e.ledgerCount) || (from.Ledger != id && !isForwarded) {
 		return fmt.Errorf("%w: replica %s sent a delivery from ledger %d to ledger %d", ErrMisaddressed, from, id, delivery.Receiver)
 	}
 	peer := e.getPeer(id)

@@ -42,6 +42,8 @@ type testLedger struct {
 	endpoints [proof.ReplicaCount]*Endpoint
 	// sent and received hold the committed messages, by peer.
 	sent, received [][]string
+	isExecuting    bool
+	deferredEvents []func()
 }
 
 func newTestNetwork(t testing.TB, ledgerCount int, options Options) *testNetwork {
@@ -64,7 +66,9 @@ func (l *testLedger) restartEndpoints() {
 		id := proof.ReplicaID{Ledger: l.id, Index: uint8(index)}
 		l.endpoints[index] = NewEndpoint(Config{
 			ID: id, Keyring: l.network.keyring, State: l.state,
-			WallTime: func() receipt.Timestamp { return receipt.Timestamp(l.network.now) },
+			IsExecuting:   func() bool { return l.isExecuting },
+			RunWithTables: func(_ int, event func()) { l.deferredEvents = append(l.deferredEvents, event) },
+			WallTime:      func() receipt.Timestamp { return receipt.Timestamp(l.network.now) },
 			Send: func(to proof.ReplicaID, frame []byte) {
 				l.network.packets = append(l.network.packets, packet{id, to, frame})
 			},
@@ -74,7 +78,7 @@ func (l *testLedger) restartEndpoints() {
 				}
 			},
 		})
-		l.endpoints[index].HandleCommit(l.network.now, &l.certified)
+		l.endpoints[index].HandleCommit(l.network.now, &l.certified, nil)
 	}
 	l.setView(l.view)
 }
@@ -122,7 +126,7 @@ func (l *testLedger) commitDeliveries(deliveries []*proof.Delivery, urgent bool,
 	}
 	l.certified = prooftest.CertifyHeader(header, l.view)
 	for _, endpoint := range l.endpoints {
-		endpoint.HandleCommit(network.now, &l.certified)
+		endpoint.HandleCommit(network.now, &l.certified, l.state.Output())
 	}
 	l.advanceEndpoints()
 }

@@ -115,7 +115,7 @@ type outboxBatch struct {
 	digest    proof.Hash
 	// before holds the previous values of the levels that this batch updated.
 	before accumulator
-	// encoded is the proof.Batch. It aliases the table.
+	// encoded is the proof.Batch. It aliases the record.
 	encoded []byte
 }
 
@@ -149,11 +149,11 @@ func decodeOutboxBatch(encoded []byte, count uint64) (batch outboxBatch) {
 }
 
 const (
-	linkKeySize = 2
-	// linkSlotCount exceeds MaxDeliveryLinks, so that a block that is executed
-	// but not committed overwrites no link of the committed header.
+	linkKeySize   = 2
 	linkSlotCount = proof.MaxDeliveryLinks + 1
 )
+
+func parseLinkKey(key []byte) (slot uint16) { return binary.BigEndian.Uint16(key) }
 
 func makeLinkKey(height uint64) (key [linkKeySize]byte) {
 	binary.BigEndian.PutUint16(key[:], uint16(height%linkSlotCount))

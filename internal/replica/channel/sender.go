@@ -6,7 +6,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
@@ -33,8 +32,6 @@ type sender struct {
 	reportedCount, reportedBytes uint64
 	// sendTime is when to send the new batches, or else an acknowledgement alone.
 	sendTime clock.Instant
-	// minBatchTime is a lower bound of the unacknowledged batches' block times. It saves a read of the outbox per block.
-	minBatchTime receipt.Timestamp
 
 	// At retransmitTime, the peer should have acknowledged expectedCount batches.
 	retransmitTime clock.Instant
@@ -185,6 +182,7 @@ func (e *Endpoint) updateSendTimer(now clock.Instant, peer *peerState, sender *s
 
 // Advance sends the deliveries that are due, and returns when the next is, or clock.Never.
 func (e *Endpoint) Advance(now clock.Instant) clock.Instant {
+	e.advancedAt = now
 	if e.isForwardDue {
 		e.isForwardDue = false
 		e.forwardToLeader()
@@ -195,6 +193,10 @@ func (e *Endpoint) Advance(now clock.Instant) clock.Instant {
 	e.nextDue = clock.Never
 	for index := range e.senders {
 		id, sender := label.LedgerID(index), &e.senders[index]
+		if now >= min(sender.sendTime, sender.retransmitTime) && !e.isOutboxCached(id) && e.config.IsExecuting() {
+			e.awaitTables()
+			continue
+		}
 		if now >= sender.sendTime {
 			e.sendNewBatches(now, id)
 		}
@@ -208,6 +210,18 @@ func (e *Endpoint) Advance(now clock.Instant) clock.Instant {
 		e.nextDue = min(e.nextDue, sender.getDueTime())
 	}
 	return e.nextDue
+}
+
+// awaitTables repeats Advance between two blocks.
+func (e *Endpoint) awaitTables() {
+	if e.isAwaitingTables {
+		return
+	}
+	e.isAwaitingTables = true
+	e.config.RunWithTables(0, func() {
+		e.isAwaitingTables, e.nextDue = false, e.advancedAt
+		e.Advance(e.advancedAt)
+	})
 }
 
 func (e *Endpoint) sendNewBatches(now clock.Instant, id label.LedgerID) {

@@ -32,6 +32,7 @@ type State struct {
 	changedPeers label.Set
 	openBatches  []openBatch // By peer.
 	record       []byte
+	output       *BlockOutput
 	hashers      []batchhash.Hasher // By hashing task.
 }
 
@@ -72,23 +73,24 @@ func (s *State) ensurePeer(id label.LedgerID) *peerState {
 // BeginBlock starts the block after parent, which is the zero Header at genesis.
 func (s *State) BeginBlock(parent *proof.Header, time receipt.Timestamp) {
 	s.refreshCache()
-	s.height, s.time, s.changedPeers = parent.Height+1, time, label.Set{}
+	s.height, s.time, s.changedPeers, s.output = parent.Height+1, time, label.Set{}, new(BlockOutput)
 	if parent.Height > 0 {
 		key, body := makeLinkKey(parent.Height), parent.BodyDigest()
 		s.record = append(append(s.record[:0], parent.Parent[:]...), body[:]...)
 		s.links.Put(key[:], s.record)
+		s.output.parentLink = headerLink{parent.Parent, body}
 	}
 }
 
-// isAddressedHere reports whether delivery is from a known peer to this ledger.
-func (s *State) isAddressedHere(delivery *proof.Delivery) bool {
-	return delivery.Receiver == s.self && delivery.Sender() != s.self && int(delivery.Sender()) < s.countLedgers()
+// isAddressedTo reports whether delivery is from a known peer to ledger self.
+func isAddressedTo(delivery *proof.Delivery, self label.LedgerID, ledgerCount int) bool {
+	return delivery.Receiver == self && delivery.Sender() != self && int(delivery.Sender()) < ledgerCount
 }
 
 // ApplyDelivery applies the acknowledgement of a verified delivery, and returns
 // those of its batches that are next on the channel, each exactly once.
 func (s *State) ApplyDelivery(delivery *proof.Delivery) []proof.Batch {
-	if !s.isAddressedHere(delivery) {
+	if !isAddressedTo(delivery, s.self, s.countLedgers()) {
 		return nil
 	}
 	id := delivery.Sender()
@@ -147,11 +149,13 @@ func (s *State) Unresponsive() (peers label.Set) {
 
 // FinishBlock stores the block's batches and returns Header.ChannelsRoot.
 func (s *State) FinishBlock() proof.Hash {
+	s.output.ledgerCount, s.output.leafCount, s.output.peers = s.countLedgers(), len(s.leaves), make([]peerOutput, 0, s.changedPeers.Len())
 	for id := range s.changedPeers.All() {
 		s.closeBatch(id)
 		s.leaves[id] = s.peers[id].hashLeaf(id)
 		s.record = s.peers[id].appendTo(s.record[:0])
 		s.peerTable.Put([]byte{byte(id)}, s.record)
+		s.output.peers = append(s.output.peers, peerOutput{id, s.peers[id], s.leaves[id]})
 	}
 	return merkle.ComputeRoot(s.leaves)
 }
@@ -165,17 +169,4 @@ func (s *State) readBatch(peer label.LedgerID, count uint64) outboxBatch {
 		return outboxBatch{}
 	}
 	return decodeOutboxBatch(record, count)
-}
-
-// readLinks sets links to extend the header at height back to baseHeight, within MaxDeliveryLinks.
-func (s *State) readLinks(links *proof.Links, baseHeight, height uint64) {
-	links.Bodies = links.Bodies[:0]
-	for linked := max(baseHeight+1, height-min(height, proof.MaxDeliveryLinks)); linked < height; linked++ {
-		key := makeLinkKey(linked)
-		record, _ := s.links.Get(key[:])
-		if len(links.Bodies) == 0 {
-			links.Base = proof.Hash(record)
-		}
-		links.Bodies = append(links.Bodies, proof.Hash(record[len(links.Base):]))
-	}
 }
