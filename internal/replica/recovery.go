@@ -54,7 +54,7 @@ func (r *Replica) prepareSnapshotInstall() {
 
 // adoptSnapshot continues from a snapshot of the peers, which has replaced the state.
 func (r *Replica) adoptSnapshot() {
-	r.adoptState()
+	r.adoptState(nil)
 	r.watches.FailAll(errBlocksSkipped)
 	r.core.InstallSnapshot(r.loop.Reading(), r.engine.Committed())
 	r.pool.RemoveDecided()

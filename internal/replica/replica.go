@@ -214,6 +214,7 @@ func (r *Replica) followView() {
 	if view != r.view {
 		r.view, r.usedReserveBytes = view, 0
 		r.loop.Logger().Info("entered a view", "view", view, "leader", r.core.Leader(), "height", r.engine.CommittedHeight())
+		r.pool.ClearProposed()
 		r.pool.ReverifyProofs()
 		r.pool.RestartForwards()
 		r.sessions.NotifySessions()
@@ -266,13 +267,13 @@ func (r *Replica) checkStorage() error {
 	return r.config.CheckStorage(r.engine.CommittedSummary().StateBytes)
 }
 
-// adoptState updates what is derived from replicated state, after a commit or a snapshot's installation.
-func (r *Replica) adoptState() {
+// adoptState updates what is derived from replicated state, after a commit with output or a snapshot's installation.
+func (r *Replica) adoptState(output *channel.BlockOutput) {
 	r.committedAt, r.ledgerTimer, r.ledgerTimerDueAt = r.loop.Now(), r.engine.CommittedSummary().NextTimer, clock.Never
 	r.updateLedgerTimer()
 	r.adoptManifest()
 	if r.engine.CommittedHeight() > 0 {
 		certified := r.engine.Committed()
-		r.endpoint.HandleCommit(r.loop.Now(), &certified)
+		r.endpoint.HandleCommit(r.loop.Now(), &certified, output)
 	}
 }

@@ -44,7 +44,7 @@ func New(config Config, host Host, store Store, now clock.Reading) (*Replica, er
 		Verifier: config.Verifier, Tables: config.Tables, Channel: options.Channel, NewExecutor: config.NewExecutor,
 		AfterCommit: func(result *execution.Result) {
 			r.heads.RecordDeliveries(result.Inputs.Deliveries)
-			r.adoptState()
+			r.adoptState(result.ChannelOutput)
 			r.snapshotter.HandleCommit()
 		},
 		MayTakeSnapshot: func(parentTime, time receipt.Timestamp) bool { return r.snapshotter.StartsWindow(parentTime, time) },
@@ -52,6 +52,7 @@ func New(config Config, host Host, store Store, now clock.Reading) (*Replica, er
 	r.endpoint = channel.NewEndpoint(channel.Config{
 		ID: config.ID, Keyring: config.Keyring, State: r.engine.Channels(),
 		FrameKind: FrameDelivery, Send: r.sendDelivery, RunParallel: host.RunParallel, WallTime: r.loop.WallTime,
+		IsExecuting: r.loop.IsExecuting, RunWithTables: r.loop.RunWithTables,
 	})
 	r.snapshotter = statesync.NewSnapshotter(r.loop, statesync.SnapshotterConfig{
 		Source: r.engine, Store: store, Keyring: config.Keyring, SaveHeads: r.heads.Save,
@@ -88,7 +89,7 @@ func (r *Replica) startFromStore() error {
 	if err != nil {
 		return err
 	}
-	r.adoptState()
+	r.adoptState(nil)
 	err = r.engine.ReplayLog(r.store, r.store.CommittedHeight())
 	if errors.Is(err, storagetypes.ErrCorrupt) || errors.Is(err, storagetypes.ErrPruned) {
 		r.loop.Logger().Error("the log is damaged; repairing it from peers", "height", r.engine.CommittedHeight()+1, "error", err)
@@ -114,7 +115,7 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 		return err
 	}
 	r.core = core
-	r.watches = watch.NewSet(r.loop, r.engine, state, r.endpoint, r.store, r.isCopyingHistory)
+	r.watches = watch.NewSet(r.loop, r.engine, state, r.engine.Channels(), r.store, r.isCopyingHistory)
 	r.memoryGuard = memoryguard.New(r.loop, memoryguard.Config{
 		Ledger: state, ListLedgers: config.Keyring.RemainingLedgers,
 		MemoryBytes: config.Options.Detection.ReceiptMemoryBytes, FrameKind: FrameMemoryShortage,
@@ -143,7 +144,7 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 	r.queries = query.New(r.loop, query.Config{
 		Consensus: core, Engine: r.engine, Channels: r.endpoint, Evidence: r.detector, Ledger: state, Store: r.store,
 		Keyring: config.Keyring, Verifier: config.Verifier, GetStatus: r.getStatusResult, IsUpgradeRunning: r.upgrader.IsMigrating,
-		GetIdleCPURatio: config.GetIdleCPURatio, IsCopyingHistory: r.isCopyingHistory,
+		GetIdleCPURatio: config.GetIdleCPURatio, IsCopyingHistory: r.isCopyingHistory, ListPeerHeights: r.engine.Channels().ListPeerHeights,
 	})
 	return nil
 }

@@ -59,9 +59,27 @@ func (e *Endpoint) Backlogs() (backlogs []Backlog) {
 }
 
 // GetLinkedHeight returns the height of the highest header of peer that has delivered batches.
-func (e *Endpoint) GetLinkedHeight(peer label.LedgerID) uint64 {
-	if int(peer) >= len(e.peers) {
+func (s *State) GetLinkedHeight(peer label.LedgerID) uint64 {
+	s.refreshCache()
+	if int(peer) >= len(s.peers) {
 		return 0
 	}
-	return e.peers[peer].linkedHeight
+	return s.peers[peer].linkedHeight
+}
+
+// ListPeerHeights returns GetLinkedHeight for each peer.
+func (s *State) ListPeerHeights() []uint64 {
+	s.refreshCache()
+	return listLinkedHeights(s.peers)
+}
+
+// ListPeerHeights is that of State for the last committed block.
+func (e *Endpoint) ListPeerHeights() []uint64 { return listLinkedHeights(e.peers) }
+
+func listLinkedHeights(peers []peerState) []uint64 {
+	heights := make([]uint64, len(peers))
+	for index := range peers {
+		heights[index] = peers[index].linkedHeight
+	}
+	return heights
 }

@@ -122,12 +122,3 @@ func (e *Endpoint) ListHeadBlocks() (heights []uint64) {
 	}
 	return heights
 }
-
-// ListPeerHeights returns, by peer, the height of its highest header that delivered batches.
-func (e *Endpoint) ListPeerHeights() []uint64 {
-	heights := make([]uint64, len(e.peers))
-	for index := range e.peers {
-		heights[index] = e.peers[index].linkedHeight
-	}
-	return heights
-}

@@ -31,6 +31,7 @@ type Result struct {
 	ExecutedRequests []ledger.PreparedRequest
 	Summary          *Summary
 	ReadPoint        *eventloop.ReadPoint
+	ChannelOutput    *channel.BlockOutput
 
 	// parentSummary and parentReadPoint return to use if the block is reverted.
 	parentSummary   *Summary

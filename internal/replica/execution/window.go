@@ -24,6 +24,7 @@ type window struct {
 func (e *Engine) finishBlock(header *proof.Header, rulesVersion uint8) {
 	result, parent := e.executed, e.executedSummary
 	e.loop.Halt(e.tables.Finish())
+	result.ChannelOutput = e.channels.Output()
 	result.ExecutedRequests = e.ledger.ListExecutedRequests(result.Inputs.Requests)
 	result.Summary, result.ReadPoint = e.summarizeState(header, rulesVersion), eventloop.NewPendingReadPoint(header.Height, header.Time)
 	result.parentSummary, result.parentReadPoint, result.isBarrier = parent, e.readPoint, e.needsTablesAtCommit(parent, result.Summary)

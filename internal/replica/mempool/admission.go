@@ -11,6 +11,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // Arrivals are verified in the background, without waiting for the next
@@ -27,6 +28,9 @@ const (
 	invalidBytesPerSecond = 64 << 10
 	invalidBurstBytes     = 1 << 20
 )
+
+// prefetchDistance is how many lookups overlap their cache misses.
+const prefetchDistance = 64
 
 var errTooManyInvalid = errors.New("this certificate has sent too many invalid requests")
 
@@ -88,11 +92,12 @@ func (p *Pool) AdmitArrivals() {
 	p.StartVerification()
 	if len(p.arrivals) > 0 && len(p.verifying) == 0 {
 		batch := p.takeBatch()
-		p.admitVerified(batch, p.verifyBatch(batch))
+		p.batchedCount += len(batch)
+		p.checkBatch(p.verifyBatch(batch))
 	}
 }
 
-// StartVerification is AdmitArrivals for a large batch only. It reads no table.
+// StartVerification is AdmitArrivals for a large batch only.
 func (p *Pool) StartVerification() {
 	if len(p.verifying) > 0 || !p.hasBackgroundBatch() {
 		return
@@ -102,25 +107,77 @@ func (p *Pool) StartVerification() {
 		return
 	}
 	p.verifying, p.batchedCount = batch, p.batchedCount+len(batch)
-	var requests []ledger.PreparedRequest
-	p.loop.RunWithoutTables(func() { requests = p.verifyBatch(batch) }, func() {
+	var verified *verifiedBatch
+	p.loop.RunWithoutTables(func() { verified = p.verifyBatch(batch) }, func() {
 		p.verifying = nil
-		p.loop.RunWithTables(0, func() {
-			p.batchedCount -= len(batch)
-			if p.loop.Err() == nil {
-				p.admitVerified(batch, requests)
-			}
-		})
+		p.checkBatch(verified)
 	})
 }
 
+// verifiedBatch has one element of each slice per arrival.
+type verifiedBatch struct {
+	arrivals []arrival
+	requests []pooledRequest
+	results  []checkResult
+}
+
+// checkResult is what the tables say about a request.
+type checkResult struct {
+	err error
+	// decidedHeight is set with ledger.ErrAlreadyDecided.
+	decidedHeight uint64
+}
+
 // verifyBatch is safe on any thread.
-func (p *Pool) verifyBatch(batch []arrival) []ledger.PreparedRequest {
+func (p *Pool) verifyBatch(batch []arrival) *verifiedBatch {
 	encoded := make([][]byte, len(batch))
 	for index := range batch {
 		encoded[index] = batch[index].encoded
 	}
-	return p.config.Engine.PrepareRequests(encoded, true)
+	verified := &verifiedBatch{arrivals: batch, requests: make([]pooledRequest, len(batch)), results: make([]checkResult, len(batch))}
+	for index, request := range p.config.Engine.PrepareRequests(encoded, true) {
+		entry := &batch[index]
+		verified.requests[index] = pooledRequest{PreparedRequest: request, pendingSince: entry.arrivedAt, timerStart: clock.Never, session: entry.Session}
+	}
+	return verified
+}
+
+// checkBatch checks the requests against the tables, between two blocks, and then admits them.
+func (p *Pool) checkBatch(batch *verifiedBatch) {
+	blockTime, readHeight := p.config.Engine.NextBlockTime(), uint64(0)
+	p.loop.ReadTables(func() {
+		readHeight = p.config.Engine.GetReadPoint().Height
+		for start := 0; start < len(batch.requests); start += prefetchDistance {
+			p.checkRequests(batch.requests[start:min(start+prefetchDistance, len(batch.requests))], batch.results[start:], blockTime)
+		}
+	}, func() {
+		switch {
+		case p.loop.Err() != nil:
+		case p.config.Engine.CommittedHeight() > readHeight:
+			p.checkBatch(batch) // A snapshot has been installed.
+		default:
+			p.admitBatch(batch)
+		}
+	})
+}
+
+// checkRequests needs the tables, and nothing else of p.
+func (p *Pool) checkRequests(requests []pooledRequest, results []checkResult, blockTime receipt.Timestamp) {
+	state := p.config.Ledger
+	for index := range requests {
+		state.PrefetchDecision(&requests[index].ID)
+	}
+	for index := range requests {
+		request, result := &requests[index], &results[index]
+		result.err = state.CheckRequest(&request.PreparedRequest, blockTime)
+		if errors.Is(result.err, ledger.ErrAlreadyDecided) {
+			result.decidedHeight = state.FindRequestHeight(request.ID)
+		}
+		if classifyRequest(request.Encoded) == largeClass {
+			request.awaitedPeers = new(state.ListAwaitedLedgers(request.Encoded))
+			request.awaitedPeers.Remove(p.loop.ID().Ledger)
+		}
+	}
 }
 
 // takeBatch removes the arrivals of the next batch. Each sender's keep their order.
@@ -163,37 +220,34 @@ func (p *Pool) ReverifyProofs() {
 	p.removeRequests(hasProof)
 }
 
-// admitVerified queues the arrivals that need a block. They decode to requests.
-func (p *Pool) admitVerified(arrivals []arrival, requests []ledger.PreparedRequest) {
-	pooled := make([]pooledRequest, len(requests))
-	for index := range requests {
-		p.config.Ledger.PrefetchDecision(&requests[index].ID)
-	}
-	for index := range arrivals {
-		entry := &arrivals[index]
-		needsBlock := p.admitRequest(entry, &requests[index])
-		if !needsBlock {
+// admitBatch queues the requests that need a block.
+func (p *Pool) admitBatch(batch *verifiedBatch) {
+	p.batchedCount -= len(batch.arrivals)
+	for index := range batch.arrivals {
+		entry, request := &batch.arrivals[index], &batch.requests[index]
+		needsBlock := p.admitRequest(entry, &request.PreparedRequest, batch.results[index])
+		queued := p.byID[request.ID]
+		if queued == nil && needsBlock {
+			queued, p.byID[request.ID], p.queue = request, request, append(p.queue, request)
+		} else {
 			entry.Session.ChargeMemory(-measureRequest(entry.encoded))
-			continue
 		}
-		pooled[index] = pooledRequest{PreparedRequest: requests[index], pendingSince: entry.arrivedAt, timerStart: clock.Never, session: entry.Session}
-		p.queue = append(p.queue, &pooled[index])
-		p.byID[requests[index].ID] = &pooled[index]
+		if queued != nil {
+			p.recordSender(entry, queued)
+		}
 	}
-	p.recordForwards(arrivals, requests)
 	p.forwardRequests()
 	p.updateTimers()
 }
 
 // admitRequest arranges the response to entry, and reports whether request needs a block.
-func (p *Pool) admitRequest(entry *arrival, request *ledger.PreparedRequest) bool {
+func (p *Pool) admitRequest(entry *arrival, request *ledger.PreparedRequest, result checkResult) bool {
 	if request.Err != nil {
 		p.refuseInvalid(entry, request.Err)
 		return false
 	}
 	needsBlock := false
-	err := p.checkRequest(request)
-	switch {
+	switch err := result.err; {
 	case err == nil:
 		code, err := p.checkSender(entry, request.Request().Kind)
 		if err != nil {
@@ -203,7 +257,7 @@ func (p *Pool) admitRequest(entry *arrival, request *ledger.PreparedRequest) boo
 		needsBlock = true
 	case errors.Is(err, ledger.ErrAlreadyDecided):
 		// The decision of an uncommitted block can still be reverted.
-		needsBlock = p.config.Ledger.FindRequestHeight(request.ID) > p.config.Engine.CommittedHeight()
+		needsBlock = result.decidedHeight > p.config.Engine.CommittedHeight()
 	case entry.isForwarded:
 		// The follower's clock may differ. A block that drops the request stops its timer.
 		needsBlock = p.config.Consensus.IsLeader()
@@ -215,17 +269,13 @@ func (p *Pool) admitRequest(entry *arrival, request *ledger.PreparedRequest) boo
 		entry.Session.ChargeMemory(session.EntryOverheadBytes)
 		p.config.AddWatch(entry.Reply, request.ID)
 	}
-	return needsBlock && p.byID[request.ID] == nil
+	return needsBlock
 }
 
 func (p *Pool) refuseInvalid(entry *arrival, cause error) {
 	p.invalidCount++
 	p.invalidBudget.chargeBytes(entry.getSender(), p.loop.Now(), len(entry.encoded))
 	entry.SendError(api.ErrorCode_INVALID, cause)
-}
-
-func (p *Pool) checkRequest(request *ledger.PreparedRequest) error {
-	return p.config.Ledger.CheckRequest(request, p.config.Engine.NextBlockTime())
 }
 
 func (p *Pool) checkSender(entry *arrival, kind message.RequestKind) (api.ErrorCode, error) {

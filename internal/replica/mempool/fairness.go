@@ -54,27 +54,30 @@ func (s *selection) addRequest(request *pooledRequest) bool {
 	return true
 }
 
-// SelectRequests returns the requests for the next block, in order of arrival.
+// SelectRequests returns the requests for the block after this leader's last one, in order of arrival.
 // They stay in the pool until a block with them commits. With a backlog, the
 // followers' quotas come first, so that no honest leader looks like a censor, and
 // then light clients, so that a client over the sustainable rate delays only itself.
 func (p *Pool) SelectRequests(maxBytes int) (requests []ledger.PreparedRequest, byteCount int) {
 	p.beginLargeSelection()
-	if len(p.queue) == 0 {
+	p.proposedHeight = max(p.proposedHeight, p.config.Engine.CommittedHeight()) + 1
+	p.candidates = appendUnproposed(p.candidates[:0], p.queue)
+	defer clear(p.candidates)
+	if len(p.candidates) == 0 {
 		return nil, 0
 	}
 	selected := selection{maxBytes: maxBytes}
-	if !p.isHeld(p.queue[0]) {
-		selected.addRequest(p.queue[0])
+	if !p.isHeld(p.candidates[0]) {
+		selected.addRequest(p.candidates[0])
 	}
 	// One request can exceed a quota, so the followers take turns to be first.
 	p.firstFollower = (p.firstFollower + 1) % proof.ReplicaCount
 	for offset := range p.forwarded {
-		for _, request := range selectQuota(p.forwarded[(p.firstFollower+offset)%proof.ReplicaCount]) {
+		for _, request := range selectQuota(appendUnproposed(nil, p.forwarded[(p.firstFollower+offset)%proof.ReplicaCount])) {
 			selected.addRequest(request)
 		}
 	}
-	if len(p.queue) > blockdata.MaxRequests {
+	if len(p.candidates) > blockdata.MaxRequests {
 		p.selectLightRequests(&selected)
 	}
 	p.selectInArrivalOrder(&selected)
@@ -83,17 +86,27 @@ func (p *Pool) SelectRequests(maxBytes int) (requests []ledger.PreparedRequest, 
 	}
 	requests = make([]ledger.PreparedRequest, 0, selected.count)
 	for index := 0; len(requests) < selected.count; index++ {
-		if request := p.queue[index]; request.isSelected {
-			requests, request.isSelected = append(requests, request.PreparedRequest), false
+		if request := p.candidates[index]; request.isSelected {
+			requests, request.isSelected, request.proposedHeight = append(requests, request.PreparedRequest), false, p.proposedHeight
 		}
 	}
+	p.proposedCount += len(requests)
 	return requests, selected.bytes
+}
+
+func appendUnproposed(unproposed, requests []*pooledRequest) []*pooledRequest {
+	for _, request := range requests {
+		if !request.isProposed() {
+			unproposed = append(unproposed, request)
+		}
+	}
+	return unproposed
 }
 
 // selectLightRequests gives light clients up to half of the block.
 func (p *Pool) selectLightRequests(selected *selection) {
 	maxCount, maxWeight := selected.count+blockdata.MaxRequests/2, selected.weight+blockdata.MaxRequestWeight/2
-	for _, request := range p.queue {
+	for _, request := range p.candidates {
 		if selected.count >= maxCount || selected.weight >= maxWeight {
 			return
 		}

@@ -7,7 +7,6 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
-	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 )
 
@@ -175,20 +174,17 @@ func (p *Pool) HandleForwardedRequests(from uint8, body []byte) {
 	}
 }
 
-// recordForwards notes which of the admitted arrivals this replica or another follower is timing.
-func (p *Pool) recordForwards(arrivals []arrival, requests []ledger.PreparedRequest) {
-	for index := range arrivals {
-		switch entry, request := &arrivals[index], p.byID[requests[index].ID]; {
-		case request == nil:
-		case entry.isForwarded:
-			if !request.forwarders.Contains(entry.forwarder) {
-				p.addForwarded(entry.forwarder, request)
-			}
-		case !request.isOwn():
-			// Another replica's copy may have come first, and must not decide the request's priority.
-			entry.Session.ChargeMemory(measureRequest(request.Encoded))
-			request.session.ChargeMemory(-measureRequest(request.Encoded))
-			request.session, request.timerStart = entry.Session, p.loop.Now()
+// recordSender notes whether this replica or another follower is timing request, of which entry is a copy.
+func (p *Pool) recordSender(entry *arrival, request *pooledRequest) {
+	switch {
+	case entry.isForwarded:
+		if !request.forwarders.Contains(entry.forwarder) {
+			p.addForwarded(entry.forwarder, request)
 		}
+	case !request.isOwn():
+		// Another replica's copy may have come first, and must not decide the request's priority.
+		entry.Session.ChargeMemory(measureRequest(request.Encoded))
+		request.session.ChargeMemory(-measureRequest(request.Encoded))
+		request.session, request.timerStart = entry.Session, p.loop.Now()
 	}
 }

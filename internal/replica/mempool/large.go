@@ -54,18 +54,9 @@ func (p *Pool) beginLargeSelection() {
 	}
 }
 
-// listAwaitedPeers returns the other ledgers that a large order needs.
-func (p *Pool) listAwaitedPeers(request *pooledRequest) label.Set {
-	if request.awaitedPeers == nil {
-		request.awaitedPeers = new(p.config.Ledger.ListAwaitedLedgers(request.Encoded))
-		request.awaitedPeers.Remove(p.loop.ID().Ledger)
-	}
-	return *request.awaitedPeers
-}
-
 // isHeld reports whether request is a large order that would queue in a channel.
 func (p *Pool) isHeld(request *pooledRequest) bool {
-	return classifyRequest(request.Encoded) == largeClass && !p.large.fullPeers.IsEmpty() && p.large.fullPeers.Intersects(p.listAwaitedPeers(request))
+	return classifyRequest(request.Encoded) == largeClass && !p.large.fullPeers.IsEmpty() && p.large.fullPeers.Intersects(*request.awaitedPeers)
 }
 
 // exceedsLargeWeight reports whether request is large, and the block has enough of those.
@@ -76,20 +67,20 @@ func (p *Pool) exceedsLargeWeight(selected *selection, request *pooledRequest, s
 	case p.loop.Now().Sub(p.large.selectedAt[smallClass]) < contentionTime:
 		return selected.largeWeight >= max(contendedLargeWeight, smallBytes/2)
 	default:
-		return selected.largeWeight >= outgoingLargeWeight && !p.listAwaitedPeers(request).IsEmpty()
+		return selected.largeWeight >= outgoingLargeWeight && !request.awaitedPeers.IsEmpty()
 	}
 }
 
 // selectInArrivalOrder fills the rest of the block.
 func (p *Pool) selectInArrivalOrder(selected *selection) {
 	smallBytes := 0
-	for _, request := range p.queue[:min(len(p.queue), blockdata.MaxRequests)] {
+	for _, request := range p.candidates[:min(len(p.candidates), blockdata.MaxRequests)] {
 		if classifyRequest(request.Encoded) == smallClass {
 			smallBytes += request.getSize()
 			p.large.selectedAt[smallClass] = p.loop.Now()
 		}
 	}
-	for _, request := range p.queue {
+	for _, request := range p.candidates {
 		switch {
 		case request.isSelected:
 		case p.isHeld(request):
@@ -105,4 +96,4 @@ func (p *Pool) selectInArrivalOrder(selected *selection) {
 }
 
 // SelectableCount returns the number of verified requests that wait only for room in a block.
-func (p *Pool) SelectableCount() int { return len(p.queue) - p.large.heldCount }
+func (p *Pool) SelectableCount() int { return p.QueuedCount() - p.large.heldCount }

@@ -3,7 +3,6 @@
 package mempool
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -31,9 +30,11 @@ type Engine interface {
 	PrepareRequests(encoded [][]byte, verify bool) []ledger.PreparedRequest
 	CommittedHeight() uint64
 	NextBlockTime() receipt.Timestamp
+	// GetReadPoint needs the tables.
+	GetReadPoint() *eventloop.ReadPoint
 }
 
-// Ledger checks requests against the state, which may include an uncommitted block.
+// Ledger checks requests against the state, which may include uncommitted blocks. Its methods need the tables.
 type Ledger interface {
 	PrefetchDecision(id *receipt.OrderID)
 	CheckRequest(request *ledger.PreparedRequest, now receipt.Timestamp) error
@@ -101,12 +102,16 @@ type pooledRequest struct {
 	forwardedAt clock.Instant
 	// session is charged for the request.
 	session *session.Session
-	// awaitedPeers caches listAwaitedPeers, or is nil.
+	// proposedHeight is that of this leader's uncommitted block with the request, or 0.
+	proposedHeight uint64
+	// awaitedPeers are the other ledgers that a large order needs. It is nil for a small request.
 	awaitedPeers *label.Set
 	// forwarders are the replicas in whose Pool.forwarded list it is.
 	forwarders                       proof.SignerSet
 	isTimed, isSelected, isCommitted bool
 }
+
+func (request *pooledRequest) isProposed() bool { return request.proposedHeight > 0 }
 
 // isOwn reports whether the request is from a client or from this replica. A follower forwards and
 // times no others, or a lying replica could queue its requests ahead of those that it wants censored.
@@ -122,10 +127,14 @@ type Pool struct {
 	verifying []arrival
 	// batchedCount counts those, and the verified ones whose admission waits for the tables.
 	batchedCount int
-	// queue is in order of arrival.
-	queue     []*pooledRequest
-	byID      map[receipt.OrderID]*pooledRequest
-	undecided undecidedOrders
+	// queue is in order of arrival. proposedCount of its requests are in uncommitted blocks, the last at proposedHeight.
+	queue          []*pooledRequest
+	proposedCount  int
+	proposedHeight uint64
+	// candidates is reused by each selection.
+	candidates []*pooledRequest
+	byID       map[receipt.OrderID]*pooledRequest
+	undecided  undecidedOrders
 	// forwarded has the requests of queue that each replica has forwarded, in that order.
 	forwarded       [proof.ReplicaCount][]*pooledRequest
 	replicaSessions [proof.ReplicaCount]*session.Session
@@ -164,8 +173,8 @@ func New(loop *eventloop.Loop, config Config) *Pool {
 // ArrivalCount returns the number of requests that await admission.
 func (p *Pool) ArrivalCount() int { return len(p.arrivals) + p.batchedCount }
 
-// QueuedCount returns the number of verified requests that await a block.
-func (p *Pool) QueuedCount() int { return len(p.queue) }
+// QueuedCount returns the number of verified requests that no proposal has.
+func (p *Pool) QueuedCount() int { return len(p.queue) - p.proposedCount }
 
 // Len returns the number of all pending requests.
 func (p *Pool) Len() int { return p.ArrivalCount() + len(p.queue) + len(p.undecided.orders) }
@@ -199,16 +208,17 @@ func (p *Pool) MarkCommitted(committed []ledger.PreparedRequest) {
 func (p *Pool) RemoveCommitted() {
 	p.committedQuotaCount = p.CountCommittedQuotas()
 	p.updateBacklogLimits()
-	p.keepUndecidedOrders()
-	p.retryUndecidedOrders()
+	orders := p.listCommittedOrders()
 	p.adoptState(func(request *pooledRequest) bool { return request.isCommitted })
+	p.retryUndecidedOrders()
+	p.keepUndecidedOrders(orders)
 }
 
 // RemoveDecided drops the requests of blocks that a snapshot has skipped.
-// No leader proposes them again, so they would cause a timeout.
+// No leader proposes them again, so they would cause a timeout. It needs the tables.
 func (p *Pool) RemoveDecided() {
 	p.adoptState(func(request *pooledRequest) bool {
-		return errors.Is(p.checkRequest(&request.PreparedRequest), ledger.ErrAlreadyDecided)
+		return p.config.Ledger.FindRequestHeight(request.ID) > 0
 	})
 	p.updateTimers()
 }
@@ -223,14 +233,30 @@ func (p *Pool) removeRequests(isObsolete func(*pooledRequest) bool) {
 	for from, requests := range p.forwarded {
 		p.forwarded[from] = slices.DeleteFunc(requests, isObsolete)
 	}
+	committedHeight := p.config.Engine.CommittedHeight()
+	p.proposedCount = 0
 	p.queue = slices.DeleteFunc(p.queue, func(request *pooledRequest) bool {
 		if !isObsolete(request) {
+			// A block leaves some requests to a later one.
+			if request.proposedHeight <= committedHeight {
+				request.proposedHeight = 0
+			} else {
+				p.proposedCount++
+			}
 			return false
 		}
 		delete(p.byID, request.ID)
 		request.session.ChargeMemory(-measureRequest(request.Encoded))
 		return true
 	})
+}
+
+// ClearProposed makes the requests of this leader's uncommitted proposals selectable again, once those are discarded.
+func (p *Pool) ClearProposed() {
+	for _, request := range p.queue {
+		request.proposedHeight = 0
+	}
+	p.proposedCount, p.proposedHeight = 0, 0
 }
 
 // Sweep drops expired requests, whose watches report the outcome, and repeats forwards that may have been lost.

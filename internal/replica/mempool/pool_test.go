@@ -9,7 +9,6 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
-	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
@@ -135,9 +134,7 @@ func TestLightClientOvertakesBacklog(t *testing.T) {
 func TestBatchesAreVerifiedDuringAnExecutionAndAdmittedAfterIt(t *testing.T) {
 	const requestCount = 2 * backgroundBatchSize
 	f := newFixture(t, 0, 64<<20)
-	f.host.Loop.StartTask(eventloop.NewTask(eventloop.ExecuteStage, func() {}))
-	f.host.Loop.StartQueuedExecution()
-	finishExecution := f.host.TakeTasks()[0]
+	finishExecution := f.host.StartExecution()
 	for number := range requestCount {
 		f.HandleSubmit(f.client.Reply, f.encodeRead(number))
 		f.StartVerification()
@@ -147,7 +144,6 @@ func TestBatchesAreVerifiedDuringAnExecutionAndAdmittedAfterIt(t *testing.T) {
 		t.Fatalf("%d of %d requests are queued during the execution, expected 0 of %d", f.QueuedCount(), f.Len(), requestCount)
 	}
 	finishExecution()
-	f.host.Loop.RunDeferredEvents()
 	selected, _ := f.SelectRequests(blockdata.MaxRequestWeight)
 	if len(selected) != requestCount || f.ArrivalCount() != 0 || !bytes.Equal(selected[0].Encoded, f.encodeRead(0)) {
 		t.Errorf("%d requests are selected and %d are arrivals, expected %d in order and 0", len(selected), f.ArrivalCount(), requestCount)
@@ -176,4 +172,46 @@ func TestLargeBatchIsVerifiedInTheBackgroundAndKeepsItsOrder(t *testing.T) {
 			t.Fatalf("the request at index %d is not the one that arrived at that index", number)
 		}
 	}
+}
+
+// heightEngine has committed height.
+type heightEngine struct {
+	Engine
+	height uint64
+}
+
+func (e *heightEngine) CommittedHeight() uint64 { return e.height }
+
+func TestProposedRequestsAreSelectedAgainOnlyIfTheirBlockOmitsThemOrIsDiscarded(t *testing.T) {
+	f := newFixture(t, 0, 1<<20)
+	engine := &heightEngine{Engine: f.config.Engine}
+	f.config.Engine = engine
+	expectSelection := func(numbers ...int) []ledger.PreparedRequest {
+		t.Helper()
+		queuedCount := f.QueuedCount()
+		selected, _ := f.SelectRequests(blockdata.MaxRequestWeight)
+		isExpected := slices.EqualFunc(selected, numbers, func(request ledger.PreparedRequest, number int) bool {
+			return bytes.Equal(request.Encoded, f.encodeRead(number))
+		})
+		if !isExpected || queuedCount != len(numbers) || f.QueuedCount() != 0 {
+			t.Fatalf("%d of %d queued requests are selected and %d remain, expected exactly the requests %v", len(selected), queuedCount, f.QueuedCount(), numbers)
+		}
+		return selected
+	}
+	submitReads := func(numbers ...int) {
+		for _, number := range numbers {
+			f.HandleSubmit(f.client.Reply, f.encodeRead(number))
+		}
+		f.admitAll()
+	}
+	submitReads(0, 1)
+	firstBlock := expectSelection(0, 1)
+	submitReads(1, 2)
+	expectSelection(2)
+	engine.height++
+	f.MarkCommitted(firstBlock[:1])
+	f.RemoveCommitted()
+	expectSelection(1)
+	f.ClearProposed()
+	expectSelection(1, 2)
 }

@@ -30,36 +30,91 @@ type undecidedOrder struct {
 type undecidedOrders struct {
 	orders []undecidedOrder
 	ids    map[receipt.OrderID]bool
+	// isChecking is set while the tables are read for some of orders. isCheckDue asks for another read.
+	isChecking, isCheckDue bool
 }
 
-// keepUndecidedOrders takes the marked requests of a block that has just committed.
-func (p *Pool) keepUndecidedOrders() {
-	undecided := &p.undecided
+// listCommittedOrders returns the orders of this replica's clients that MarkCommitted has marked.
+func (p *Pool) listCommittedOrders() (orders []*pooledRequest) {
 	for _, request := range p.queue {
-		isCandidate := request.isCommitted && request.isOwn() && message.RequestKind(request.Encoded[0]) == message.RequestOrder
-		if isCandidate && p.config.Ledger.FindRequestHeight(request.ID) == 0 && !undecided.ids[request.ID] {
-			request.session.ChargeMemory(measureRequest(request.Encoded))
-			undecided.ids[request.ID] = true
-			undecided.orders = append(undecided.orders, undecidedOrder{id: request.ID, encoded: request.Encoded, session: request.session, addedAt: p.loop.Now()})
+		if request.isCommitted && request.isOwn() && request.Request().Kind == message.RequestOrder {
+			orders = append(orders, request)
 		}
 	}
+	return orders
+}
+
+// keepUndecidedOrders takes orders of the block that has just committed.
+func (p *Pool) keepUndecidedOrders(orders []*pooledRequest) {
+	if len(orders) == 0 {
+		return
+	}
+	undecided, committedHeight := &p.undecided, p.config.Engine.CommittedHeight()
+	var kept []*pooledRequest
+	p.loop.ReadTables(func() {
+		for chunk := range slices.Chunk(orders, prefetchDistance) {
+			for _, order := range chunk {
+				p.config.Ledger.PrefetchDecision(&order.ID)
+			}
+			for _, order := range chunk {
+				if height := p.config.Ledger.FindRequestHeight(order.ID); height == 0 || height > committedHeight {
+					kept = append(kept, order)
+				}
+			}
+		}
+	}, func() {
+		for _, order := range kept {
+			if !undecided.ids[order.ID] {
+				order.session.ChargeMemory(measureRequest(order.Encoded))
+				undecided.ids[order.ID] = true
+				undecided.orders = append(undecided.orders, undecidedOrder{id: order.ID, encoded: order.Encoded, session: order.session, addedAt: p.loop.Now()})
+			}
+		}
+		if len(kept) > 0 {
+			p.retryUndecidedOrders()
+		}
+	})
 }
 
 // retryUndecidedOrders returns the orders that a block would now decide to the arrivals. It drops those that have expired.
 func (p *Pool) retryUndecidedOrders() {
-	undecided, now, blockTime := &p.undecided, p.loop.Now(), p.config.Engine.NextBlockTime()
-	for index := range undecided.orders {
+	undecided := &p.undecided
+	undecided.isCheckDue = undecided.isChecking
+	if undecided.isChecking || len(undecided.orders) == 0 {
+		return
+	}
+	// Until the read has ended, orders are only appended.
+	orders, now, blockTime := undecided.orders, p.loop.Now(), p.config.Engine.NextBlockTime()
+	isConfirmed := make([]bool, len(orders))
+	undecided.isChecking = true
+	p.loop.ReadTables(func() {
+		for index := range orders {
+			isConfirmed[index] = now >= orders[index].checkAt && !p.config.Ledger.HasUnconfirmedInput(orders[index].encoded)
+		}
+	}, func() {
+		undecided.isChecking = false
+		p.releaseUndecidedOrders(isConfirmed, now, blockTime)
+		if undecided.isCheckDue {
+			p.retryUndecidedOrders()
+		}
+	})
+}
+
+// releaseUndecidedOrders takes the result of a check at checkedAt for each of the first orders.
+func (p *Pool) releaseUndecidedOrders(isConfirmed []bool, checkedAt clock.Instant, blockTime receipt.Timestamp) {
+	undecided := &p.undecided
+	for index := range isConfirmed {
 		order := &undecided.orders[index]
-		switch age := now.Sub(order.addedAt); {
-		case now < order.checkAt:
+		switch age := checkedAt.Sub(order.addedAt); {
+		case checkedAt < order.checkAt:
 		case order.id.Deadline() < blockTime:
 			order.session.ChargeMemory(-measureRequest(order.encoded))
 			delete(undecided.ids, order.id)
-		case !p.config.Ledger.HasUnconfirmedInput(order.encoded):
-			p.arrivals = append(p.arrivals, arrival{Reply: session.Reply{Session: order.session}, encoded: order.encoded, arrivedAt: now, isReverified: true})
+		case isConfirmed[index]:
+			p.arrivals = append(p.arrivals, arrival{Reply: session.Reply{Session: order.session}, encoded: order.encoded, arrivedAt: p.loop.Now(), isReverified: true})
 			delete(undecided.ids, order.id)
 		case age > eagerCheckDuration:
-			order.checkAt = now.Add(age / agePerCheckDelay)
+			order.checkAt = checkedAt.Add(age / agePerCheckDelay)
 		}
 	}
 	if len(undecided.ids) < len(undecided.orders) {

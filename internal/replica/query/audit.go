@@ -27,7 +27,7 @@ func (s *Service) handleFault(_ request, accused label.LedgerID) (response, erro
 }
 
 func (s *Service) handleTotals(request) (response, error) {
-	totals := auditquery.Totals{Height: s.config.Engine.CommittedHeight(), Outstanding: map[string]*big.Int{}, PeerHeights: s.config.Channels.ListPeerHeights()}
+	totals := auditquery.Totals{Height: s.config.Engine.GetReadPoint().Height, Outstanding: map[string]*big.Int{}, PeerHeights: s.config.ListPeerHeights()}
 	for _, total := range s.config.Ledger.ListIssuerTotals() {
 		totals.Outstanding[total.Kind] = new(big.Int).Sub(total.Issued, total.Redeemed)
 	}

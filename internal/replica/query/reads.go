@@ -7,14 +7,20 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const receiptIDBytes = len(receipt.ID{})
 
-// maxSmallReadReceipts is the size above which a read is bulk work.
-const maxSmallReadReceipts = 1024
+const (
+	// maxSmallReadReceipts is the size above which a read is bulk work.
+	maxSmallReadReceipts = 1024
+	typicalViewBytes     = 128
+	// prefetchReadCount reads overlap their cache misses.
+	prefetchReadCount = 32
+)
 
 // HandleRead responds with the committed views of the receipts whose IDs are concatenated in ids.
 func (s *Service) HandleRead(to session.Reply, ids []byte) {
@@ -23,31 +29,73 @@ func (s *Service) HandleRead(to session.Reply, ids []byte) {
 			"receipt_ids has %d bytes, expected at most %d IDs of %d bytes", len(ids), api.MaxReadReceipts, receiptIDBytes))
 		return
 	}
-	idCount, class := len(ids)/receiptIDBytes, costState
-	if idCount > maxSmallReadReceipts {
+	class := costTables
+	if len(ids)/receiptIDBytes > maxSmallReadReceipts {
 		class |= costScan
 	}
-	ids = bytes.Clone(ids) // A waiting job must not retain the batch around ids.
-	s.submitJob(job{Reply: to, class: class, size: len(ids), serve: func() time.Duration {
-		s.serveRead(to, ids)
-		return readCost + time.Duration(idCount)*receiptCost
-	}})
+	// A waiting job must not retain the batch around ids.
+	s.submitJob(job{Reply: to, class: class, size: len(ids), receiptIDs: bytes.Clone(ids)})
 }
 
-func (s *Service) serveRead(to session.Reply, ids []byte) {
-	const typicalViewBytes = 128
-	views := make([][]byte, 0, len(ids)/receiptIDBytes)
-	buffer := make([]byte, 0, cap(views)*typicalViewBytes)
-	showsOrderIDs := to.Session.Client().CanSeeLedger(s.loop.ID().Ledger)
-	s.config.Ledger.PrefetchViews(ids)
-	for id := range slices.Chunk(ids, receiptIDBytes) {
-		start := len(buffer)
-		buffer = s.config.Ledger.AppendReceiptView(buffer, receipt.ID(id), showsOrderIDs)
-		views = append(views, slices.Clip(buffer[start:]))
+func (j *job) isRead() bool { return j.serve == nil }
+
+// scheduleRead leaves j to startReads, and returns its work.
+func (s *scheduler) scheduleRead(j *job) time.Duration {
+	s.dueReads = append(s.dueReads, *j)
+	return readCost + time.Duration(len(j.receiptIDs)/receiptIDBytes)*receiptCost
+}
+
+// startReads reads the tables once for all due reads.
+func (s *scheduler) startReads() {
+	jobs := s.dueReads
+	if len(jobs) == 0 {
+		return
 	}
-	s.receiptsRead += uint64(len(views))
-	batch := to.Session.GetResponse(len(buffer))
-	batch.Reads = append(batch.Reads, &api.ReadResult{Tag: to.Tag, Views: views})
+	s.dueReads = make([]job, 0, min(len(jobs), prefetchReadCount))
+	idCount, showsOrderIDs := 0, make([]bool, len(jobs))
+	for index := range jobs {
+		idCount += len(jobs[index].receiptIDs) / receiptIDBytes
+		showsOrderIDs[index] = jobs[index].Session.Client().CanSeeLedger(s.loop.ID().Ledger)
+	}
+	var results []api.ReadResult
+	var point *eventloop.ReadPoint
+	batch := &heldBatch{jobs: jobs, sizeBytes: len(jobs)*session.EntryOverheadBytes + idCount*typicalViewBytes, respond: func(index int) {
+		result, sizeBytes := &results[index], 0
+		for _, view := range result.Views {
+			sizeBytes += len(view)
+		}
+		s.receiptsRead += uint64(len(result.Views))
+		response := jobs[index].Session.GetResponse(sizeBytes)
+		response.Reads = append(response.Reads, result)
+	}}
+	s.holdBatch(batch)
+	s.loop.ReadTables(
+		func() { point, results = s.config.Engine.GetReadPoint(), s.readViews(jobs, showsOrderIDs, idCount) },
+		func() { s.respondAfterCommit(batch, point) })
+}
+
+// readViews needs the tables, and no field of s that changes.
+func (s *scheduler) readViews(jobs []job, showsOrderIDs []bool, idCount int) []api.ReadResult {
+	results, views := make([]api.ReadResult, len(jobs)), make([][]byte, 0, idCount)
+	buffer := make([]byte, 0, idCount*typicalViewBytes)
+	var prefetched []byte
+	for index := range jobs {
+		if index%prefetchReadCount == 0 {
+			prefetched = prefetched[:0]
+			for _, j := range jobs[index:min(index+prefetchReadCount, len(jobs))] {
+				prefetched = append(prefetched, j.receiptIDs...)
+			}
+			s.config.Ledger.PrefetchViews(prefetched)
+		}
+		firstView := len(views)
+		for id := range slices.Chunk(jobs[index].receiptIDs, receiptIDBytes) {
+			start := len(buffer)
+			buffer = s.config.Ledger.AppendReceiptView(buffer, receipt.ID(id), showsOrderIDs[index])
+			views = append(views, slices.Clip(buffer[start:]))
+		}
+		results[index].Tag, results[index].Views = jobs[index].Tag, slices.Clip(views[firstView:])
+	}
+	return results
 }
 
 // ReceiptsRead returns how many receipt views HandleRead has served.

@@ -11,7 +11,7 @@ import (
 const scanStepSize = auditquery.ScanRangeSize / 128
 
 func (s *Service) handleReceiptScan(q request, scan auditquery.ReceiptScan) (response, error) {
-	page := auditquery.Page{Height: s.config.Engine.CommittedHeight(), Cursor: scan.Cursor}
+	page := auditquery.Page{Height: s.config.Engine.GetReadPoint().Height, Cursor: scan.Cursor}
 	var buffer []byte
 	addView := func(view *message.ReceiptView) {
 		q.meter.work += recordCost

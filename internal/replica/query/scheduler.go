@@ -39,7 +39,9 @@ type job struct {
 	// size is the memory that the job holds while it waits.
 	size int
 	// serve responds or calls runInBackground, and returns the work that it did on the event loop.
-	serve func() time.Duration
+	// It is nil for a read of receiptIDs.
+	serve      func(j job) time.Duration
+	receiptIDs []byte
 	// isCanceled is nil for a read, which many of a client's calls share.
 	isCanceled *atomic.Bool
 
@@ -60,8 +62,8 @@ type account struct {
 	isSearching bool
 }
 
-// scheduler decides when each job runs: once the tables hold the committed state if
-// it reads them, and within the budget of its certificate.
+// scheduler decides when each job runs: once the state that it needs
+// is available, and within the budget of its certificate.
 type scheduler struct {
 	loop   *eventloop.Loop
 	config *Config
@@ -74,6 +76,13 @@ type scheduler struct {
 	stepWork, stepBulkWork time.Duration
 	// cancelable has the isCanceled of each job that waits or runs in the background.
 	cancelable map[session.Reply]*atomic.Bool
+
+	// dueReads have been charged to their budgets, and await startReads.
+	dueReads         []job
+	held             []*heldBatch
+	heldBytes        int
+	isAwaitingTables bool
+	receiptsRead     uint64
 }
 
 // CancelQuery makes the query that to addresses end before it starts, or at its next read of the archive.
@@ -95,18 +104,21 @@ func (s *scheduler) getAccount(to session.Reply) *account {
 
 // submitJob serves or fails j exactly once, now or later.
 func (s *scheduler) submitJob(j job) {
-	if j.class&costState != 0 && !s.config.Consensus.CanServeReads() {
+	if j.class&(costState|costTables) != 0 && !s.config.Consensus.CanServeReads() {
 		j.SendError(api.ErrorCode_UNAVAILABLE, cmp.Or(s.config.Consensus.CheckReady(), consensus.ErrNotReady))
 		return
 	}
 	j.height, j.arrivedAt = s.config.Consensus.LastVotedHeight(), s.loop.Now()
 	requester := s.getAccount(j.Reply)
-	if len(requester.queues[j.class]) == 0 && s.isStateReady(&j) && s.hasSlot(requester, j.class) && s.hasBudget(requester, j.class) {
+	if len(requester.queues[j.class]) == 0 && s.canStart(requester, &j) && s.hasBudget(requester, j.class) {
 		s.serveJob(requester, &j)
 		return
 	}
-	j.size += session.EntryOverheadBytes
-	isReserved := j.ReserveMemory(j.size)
+	s.enqueueJob(requester, j)
+}
+
+func (s *scheduler) enqueueJob(requester *account, j job) {
+	isReserved := j.ReserveMemory(j.size + session.EntryOverheadBytes)
 	if isReserved {
 		requester.queues[j.class] = append(requester.queues[j.class], j)
 		s.waitingCount++
@@ -116,9 +128,21 @@ func (s *scheduler) submitJob(j job) {
 	}
 }
 
+// getMinHeight returns the height that the response to j must reflect. A view change can drop blocks that the replica had voted for.
+func (s *scheduler) getMinHeight(j *job) uint64 {
+	return min(j.height, s.config.Consensus.LastVotedHeight())
+}
+
 func (s *scheduler) isStateReady(j *job) bool {
-	engine := s.config.Engine
-	return j.class&costState == 0 || (!engine.HasUncommittedBlock() && engine.CommittedHeight() >= j.height && s.config.Consensus.CanServeReads())
+	if j.class&(costState|costTables) == 0 {
+		return true
+	}
+	return s.config.Consensus.CanServeReads() && (j.class&costTables == 0 || s.heldBytes < maxHeldBytes) &&
+		(j.class&costState == 0 || s.config.Engine.CommittedHeight() >= s.getMinHeight(j))
+}
+
+func (s *scheduler) canStart(requester *account, j *job) bool {
+	return s.isStateReady(j) && s.hasSlot(requester, j.class) && (!j.needsTablesOnLoop() || !s.loop.IsExecuting())
 }
 
 func (s *scheduler) hasSlot(requester *account, class cost) bool {
@@ -133,7 +157,12 @@ func (s *scheduler) hasBudget(requester *account, class cost) bool {
 }
 
 func (s *scheduler) serveJob(requester *account, j *job) {
-	work := j.serve()
+	var work time.Duration
+	if j.isRead() {
+		work = s.scheduleRead(j)
+	} else {
+		work = j.serve(*j)
+	}
 	requester.chargeWork(j.class, work)
 	s.stepWork += work
 	if j.class.isBulk() {
@@ -148,7 +177,7 @@ func (s *scheduler) runInBackground(to session.Reply, class cost, work func(), d
 	s.backgroundCount++
 	isSearch := class&costSearch != 0
 	requester.isSearching = requester.isSearching || isSearch
-	s.loop.RunInBackground(work, func() {
+	s.loop.RunWithoutTables(work, func() {
 		requester.backgroundCount--
 		s.backgroundCount--
 		requester.isSearching = requester.isSearching && !isSearch
@@ -159,7 +188,7 @@ func (s *scheduler) runInBackground(to session.Reply, class cost, work func(), d
 func (s *scheduler) takeFirstJob(queue *[]job) job {
 	first := (*queue)[0]
 	(*queue)[0], *queue = job{}, (*queue)[1:]
-	first.Session.ChargeMemory(-first.size)
+	first.Session.ChargeMemory(-first.size - session.EntryOverheadBytes)
 	s.waitingCount--
 	delete(s.cancelable, first.Reply)
 	return first
@@ -183,6 +212,7 @@ func (s *scheduler) ServeDeferred() {
 		s.rotation = slices.Concat(s.rotation[firstThrottled:], s.rotation[:firstThrottled])
 	}
 	s.rotation = slices.DeleteFunc(s.rotation, s.maybeDeleteAccount)
+	s.startReads()
 }
 
 // computeWorkRate samples the idle CPU time only for a requester near its limit, because a sample costs hundreds of reads.
@@ -195,7 +225,7 @@ func (s *scheduler) computeWorkRate(requester *account) float64 {
 
 // waitsOnlyForBudget reports whether queue has a job that neither a commit nor a background task has to release.
 func (s *scheduler) waitsOnlyForBudget(requester *account, queue []job) bool {
-	return len(queue) > 0 && s.isStateReady(&queue[0]) && s.hasSlot(requester, queue[0].class)
+	return len(queue) > 0 && s.canStart(requester, &queue[0])
 }
 
 func (s *scheduler) serveAccount(requester *account) {
@@ -205,6 +235,9 @@ func (s *scheduler) serveAccount(requester *account) {
 			if j.Session.IsOpen() && (j.isCanceled == nil || !j.isCanceled.Load()) {
 				s.serveJob(requester, &j)
 			}
+		}
+		if queue := requester.queues[class]; len(queue) > 0 && queue[0].needsTablesOnLoop() && s.loop.IsExecuting() && s.isStateReady(&queue[0]) {
+			s.awaitTables()
 		}
 	}
 }
@@ -220,6 +253,9 @@ func (s *scheduler) maybeDeleteAccount(requester *account) (isDeleted bool) {
 
 // NextServeTime returns when to call ServeDeferred if no commit and no other event precedes it.
 func (s *scheduler) NextServeTime() clock.Instant {
+	if len(s.dueReads) > 0 {
+		return s.loop.Now()
+	}
 	for _, requester := range s.rotation {
 		if slices.ContainsFunc(requester.queues[:], func(queue []job) bool { return s.waitsOnlyForBudget(requester, queue) }) {
 			return s.loop.Now().Add(throttleInterval)
@@ -235,6 +271,7 @@ func (s *scheduler) Sweep() {
 			isCanceled.Store(true)
 		}
 	}
+	s.sweepHeldBatches()
 	for _, requester := range s.rotation {
 		for class := range costLimit {
 			queue := &requester.queues[class]
@@ -250,8 +287,12 @@ func (s *scheduler) failJob(j job) {
 		j.SendError(api.ErrorCode_OVERLOADED, errBudgetExhausted)
 		return
 	}
+	s.sendCommitTimeout(j)
+}
+
+func (s *scheduler) sendCommitTimeout(j job) {
 	j.SendError(api.ErrorCode_UNAVAILABLE, fmt.Errorf("height %d did not commit within %s", s.config.Engine.CommittedHeight()+1, readTimeout))
 }
 
 // DeferredCount returns the number of reads and queries that wait.
-func (s *scheduler) DeferredCount() int { return s.waitingCount }
+func (s *scheduler) DeferredCount() int { return s.waitingCount + len(s.dueReads) }

@@ -16,7 +16,7 @@ import (
 func submitJobs(service *Service, key byte, class cost, count int) (*time.Duration, *looptest.Client) {
 	client, served := looptest.NewClient(session.Client{Key: receipt.PublicKey{key}}, 64<<20), new(time.Duration)
 	for range count {
-		service.submitJob(job{Reply: client.Reply, class: class, serve: func() time.Duration {
+		service.submitJob(job{Reply: client.Reply, class: class, serve: func(job) time.Duration {
 			*served += time.Millisecond
 			return time.Millisecond
 		}})
@@ -131,7 +131,7 @@ func TestSearchesLeaveSlotsForOtherArchiveQueries(t *testing.T) {
 	searchClass, startedCounts := definitions[auditquery.QueryMovePage].cost, map[int]int{}
 	for index, class := range []cost{searchClass, costArchive} {
 		for range maxClientArchiveQueries {
-			service.submitJob(job{Reply: client.Reply, class: class, serve: func() time.Duration {
+			service.submitJob(job{Reply: client.Reply, class: class, serve: func(job) time.Duration {
 				startedCounts[index]++
 				service.runInBackground(client.Reply, class, func() {}, func() time.Duration { return 0 })
 				return 0

@@ -33,13 +33,13 @@ type Consensus interface {
 // Engine tells the Service which blocks the state reflects.
 type Engine interface {
 	CommittedHeight() uint64
-	HasUncommittedBlock() bool
+	// GetReadPoint needs the tables.
+	GetReadPoint() *eventloop.ReadPoint
 }
 
 // Channels describes the channels to other ledgers.
 type Channels interface {
 	Backlogs() []channel.Backlog
-	ListPeerHeights() []uint64
 }
 
 // Evidence finds other ledgers' statements. Its Find methods are safe on any thread.
@@ -69,6 +69,8 @@ type Config struct {
 	Keyring   *proof.Keyring
 	Verifier  signing.Verifier
 	GetStatus func() api.StatusResult
+	// ListPeerHeights is that of channel.State.
+	ListPeerHeights func() []uint64
 	// IsUpgradeRunning returns api.WarrantMigration.IsRunning.
 	IsUpgradeRunning func() bool
 	// IsCopyingHistory reports whether the blocks that Store lacks are still being fetched. Nil means false.
@@ -85,7 +87,6 @@ type Service struct {
 	feedBlocks   *lru.Cache[uint64, *feedBlock]
 	observations observationCache
 	keys         keysCache
-	receiptsRead uint64
 }
 
 // New returns an idle Service.
@@ -116,22 +117,23 @@ func (s *Service) HandleQuery(to session.Reply, kind string, body []byte) {
 	}
 	body = bytes.Clone(body) // A waiting job is charged for body, and must not retain the batch around it.
 	q := request{client: to.Session.Client(), body: body, meter: &meter{Store: s.config.Store, work: queryCost}}
-	s.submitJob(job{Reply: to, class: definition.cost, size: len(body), isCanceled: &q.meter.isCanceled, serve: func() time.Duration {
+	s.submitJob(job{Reply: to, class: definition.cost, size: len(body), isCanceled: &q.meter.isCanceled, serve: func(j job) time.Duration {
 		q.meter.addWork(len(body), bodyByteCost)
-		return s.runQuery(to, definition, q)
+		return s.runQuery(j, definition, q)
 	}})
 }
 
 // runQuery returns the work that it did on the event loop.
-func (s *Service) runQuery(to session.Reply, definition definition, q request) time.Duration {
+func (s *Service) runQuery(j job, definition definition, q request) time.Duration {
 	var result response
 	wasCopying := definition.cost&costArchive != 0 && s.isCopyingHistory()
+	send := s.prepareSend(j)
 	err := s.checkRole(q, definition.role)
 	if err == nil {
 		result, err = definition.handle(s, q)
 	}
 	if err != nil {
-		sendResult(to, nil, s.checkHistoryCopy(q, wasCopying, err))
+		send(nil, s.checkHistoryCopy(q, wasCopying, err))
 		return q.meter.takeWork()
 	}
 	var body []byte
@@ -140,7 +142,7 @@ func (s *Service) runQuery(to session.Reply, definition definition, q request) t
 		if result.finish != nil {
 			result.finish()
 		}
-		sendResult(to, body, s.checkHistoryCopy(q, wasCopying, err))
+		send(body, s.checkHistoryCopy(q, wasCopying, err))
 		q.meter.addWork(len(body), bodyByteCost)
 		return q.meter.takeWork()
 	}
@@ -149,10 +151,23 @@ func (s *Service) runQuery(to session.Reply, definition definition, q request) t
 		return respond()
 	}
 	work := q.meter.takeWork()
-	s.cancelable[to] = &q.meter.isCanceled
-	s.runInBackground(to, definition.cost, build, func() time.Duration {
-		delete(s.cancelable, to)
+	s.cancelable[j.Reply] = &q.meter.isCanceled
+	s.runInBackground(j.Reply, definition.cost, build, func() time.Duration {
+		delete(s.cancelable, j.Reply)
 		return respond()
 	})
 	return work
+}
+
+// prepareSend returns the function that ends the query j, whose handler is about to run.
+func (s *Service) prepareSend(j job) func(body []byte, err error) {
+	if j.class&costTables == 0 {
+		return func(body []byte, err error) { sendResult(j.Reply, body, err) }
+	}
+	point := s.config.Engine.GetReadPoint()
+	return func(body []byte, err error) {
+		batch := &heldBatch{jobs: []job{j}, sizeBytes: j.size + len(body), respond: func(int) { sendResult(j.Reply, body, err) }}
+		s.holdBatch(batch)
+		s.respondAfterCommit(batch, point)
+	}
 }

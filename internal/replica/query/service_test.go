@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/reclaim"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/internal/testkit/looptest"
@@ -23,15 +25,20 @@ type fakeReplica struct {
 	archive.Store
 	committedHeight, votedHeight uint64
 	readErr                      error
+	// uncommitted is the block that the tables reflect, or nil.
+	uncommitted *eventloop.ReadPoint
 }
 
 func (*fakeReplica) CanServeReads() bool                        { return true }
 func (*fakeReplica) NeedsDecode(uint64) bool                    { return false }
 func (*fakeReplica) CheckReady() error                          { return nil }
-func (*fakeReplica) HasUncommittedBlock() bool                  { return false }
 func (r *fakeReplica) LastVotedHeight() uint64                  { return r.votedHeight }
 func (r *fakeReplica) CommittedHeight() uint64                  { return r.committedHeight }
 func (r *fakeReplica) ReadCommit(uint64) (_, _ []byte, _ error) { return nil, nil, r.readErr }
+
+func (r *fakeReplica) GetReadPoint() *eventloop.ReadPoint {
+	return cmp.Or(r.uncommitted, &eventloop.ReadPoint{Height: r.committedHeight})
+}
 
 func newTestService(replica *fakeReplica) (*Service, *looptest.Host) {
 	host := looptest.NewHost()

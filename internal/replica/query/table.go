@@ -23,9 +23,11 @@ const (
 type cost uint8
 
 const (
-	// costState delays the handler until the tables hold exactly the committed state.
-	// Without it, the handler runs on arrival and must not read the tables.
+	// costState delays the handler until the replica has committed its last vote before the query.
 	costState cost = 1 << iota
+	// costTables runs the handler between two blocks, and delays the response until the state that it
+	// has read is committed. Without it, the handler must not read the tables.
+	costTables
 	// costArchive builds the response on a background thread, within the limits on archive queries.
 	costArchive
 	// costScan reads many records on the event loop.
@@ -54,25 +56,25 @@ var definitions = map[string]definition{
 	api.QueryStatus:           {roleAny, costNone, (*Service).handleStatus},
 	api.QueryKeys:             {roleAny, costNone, decodeJSON((*Service).handleKeys)},
 	api.QueryHeight:           {roleAny, costState, (*Service).handleHeight},
-	api.QueryPolicy:           {roleAny, costState, (*Service).handlePolicy},
-	api.QueryRegistration:     {roleAny, costState, (*Service).handleRegistration},
+	api.QueryPolicy:           {roleAny, costState | costTables, (*Service).handlePolicy},
+	api.QueryRegistration:     {roleAny, costState | costTables, (*Service).handleRegistration},
 	api.QueryRequest:          {roleAny, costState | costArchive, (*Service).handleRequest},
 	api.QueryPartialOrder:     {roleAny, costState | costArchive, (*Service).handlePartialOrder},
 	api.QueryReferences:       {roleAny, costState | costArchive, decodeJSON((*Service).handleReferences)},
-	api.QuerySuspects:         {roleAny, costState, (*Service).handleSuspects},
-	api.QueryHistory:          {roleAny, costState | costArchive, decodeJSON((*Service).handleHistory)},
+	api.QuerySuspects:         {roleAny, costState | costTables, (*Service).handleSuspects},
+	api.QueryHistory:          {roleAny, costState | costTables | costArchive, decodeJSON((*Service).handleHistory)},
 	api.QueryRetiredSteps:     {roleAny, costArchive, decodeJSON((*Service).handleRetiredSteps)},
-	api.QueryHoldings:         {roleOwner, costState | costScan, decodeJSON((*Service).handleHoldings)},
+	api.QueryHoldings:         {roleOwner, costState | costTables | costScan, decodeJSON((*Service).handleHoldings)},
 	api.QueryFeed:             {roleOwner, costState | costArchive, decodeJSON((*Service).handleFeed)},
 	api.QueryActivity:         {roleAny, costState | costArchive, (*Service).handleActivity},
-	api.QueryBacklog:          {roleOperator, costState | costScan, (*Service).handleBacklog},
-	api.QueryWarrantMigration: {roleOperator, costState, (*Service).handleWarrantMigration},
-	api.QueryIssuance:         {roleOperator, costState | costArchive, (*Service).handleIssuance},
+	api.QueryBacklog:          {roleOperator, costState | costTables | costScan, (*Service).handleBacklog},
+	api.QueryWarrantMigration: {roleOperator, costState | costTables, (*Service).handleWarrantMigration},
+	api.QueryIssuance:         {roleOperator, costState | costTables | costArchive, (*Service).handleIssuance},
 
 	auditquery.QueryFaults:       {roleAny, costNone, (*Service).handleFaults},
-	auditquery.QueryFault:        {roleAny, costState, decodeJSON((*Service).handleFault)},
-	auditquery.QueryTotals:       {roleOperator, costState, (*Service).handleTotals},
-	auditquery.QueryReceipts:     {roleOperator, costState | costScan, decodeJSON((*Service).handleReceiptScan)},
+	auditquery.QueryFault:        {roleAny, costState | costTables, decodeJSON((*Service).handleFault)},
+	auditquery.QueryTotals:       {roleOperator, costState | costTables, (*Service).handleTotals},
+	auditquery.QueryReceipts:     {roleOperator, costState | costTables | costScan, decodeJSON((*Service).handleReceiptScan)},
 	auditquery.QueryDecisions:    {roleOperator, costArchive, decodeJSON((*Service).handleDecisions)},
 	auditquery.QuerySettlements:  {roleOperator, costArchive, decodeJSON((*Service).handleSettlements)},
 	auditquery.QueryAnswer:       {roleOperator, costArchive | costSearch, decodeJSON((*Service).handleAnswer)},
@@ -83,10 +85,10 @@ var definitions = map[string]definition{
 	auditquery.QueryHeightBefore: {roleOperator, costArchive, decodeJSON((*Service).handleHeightBefore)},
 	auditquery.QueryEvents:       {roleOperator, costArchive, decodeJSON((*Service).handleEvents)},
 
-	reclaim.QueryProgress:   {roleOperator, costState | costScan, decodeJSON((*Service).handleRetirementProgress)},
-	reclaim.QueryStranded:   {roleOperator, costState | costScan, decodeJSON((*Service).handleStranded)},
-	reclaim.QueryUnresolved: {roleOperator, costState | costScan, decodeJSON((*Service).handleUnresolved)},
-	reclaim.QueryUnlocated:  {roleOperator, costState | costScan, decodeJSON((*Service).handleUnlocated)},
+	reclaim.QueryProgress:   {roleOperator, costState | costTables | costScan, decodeJSON((*Service).handleRetirementProgress)},
+	reclaim.QueryStranded:   {roleOperator, costState | costTables | costScan, decodeJSON((*Service).handleStranded)},
+	reclaim.QueryUnresolved: {roleOperator, costState | costTables | costScan, decodeJSON((*Service).handleUnresolved)},
+	reclaim.QueryUnlocated:  {roleOperator, costState | costTables | costScan, decodeJSON((*Service).handleUnlocated)},
 }
 
 // getMaxBodyBytes bounds the time in which the event loop decodes a query of kind.

@@ -72,11 +72,10 @@ func (l *outcomeLookups) addSearch(w *watch) {
 	l.searches = append(l.searches, w)
 }
 
-// StartLookups answers from recent blocks, and keeps one background task reading the archive.
+// StartLookups reads the tables for new watches, answers from recent blocks, and keeps one background task reading the archive.
 func (s *Set) StartLookups() {
-	if len(s.dueChecks) > 0 && !s.engine.HasUncommittedBlock() {
-		s.runChecks()
-	}
+	s.readNewWatches()
+	s.startChecks()
 	l := &s.lookups
 	l.byHeight = slices.DeleteFunc(l.byHeight, func(lookup heightLookup) bool {
 		index := slices.IndexFunc(l.recent, func(events *blockdata.Events) bool { return events.Certified.Header.Height == lookup.height })
@@ -91,7 +90,7 @@ func (s *Set) StartLookups() {
 	l.isRunning = true
 	byHeight, searches := takeBatch(&l.byHeight), takeBatch(&l.searches)
 	results, errs := make([]archive.SearchResult, len(searches)), make([]error, len(searches))
-	s.loop.RunInBackground(func() {
+	s.loop.RunWithoutTables(func() {
 		for index := range byHeight {
 			byHeight[index].events, byHeight[index].err = archive.ReadEvents(s.store, byHeight[index].height)
 		}

@@ -1,16 +1,15 @@
 package watch
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // An issuer can register an order long after its deadline, so no time ends the watch of a registration.
@@ -48,26 +47,6 @@ func (w *waiter) getRoute() orderRoute {
 	return *w.route
 }
 
-// addRegistrationWatch is AddWatch for this issuer's Registered event.
-func (s *Set) addRegistrationWatch(to waiter, id receipt.OrderID) {
-	w := s.registrations[id]
-	if w != nil {
-		w.addWaiter(to)
-		return
-	}
-	w = s.startWatch(s.registrations, to, id)
-	w.isRegistration = true
-	switch height, _ := s.ledger.FindRegistration(id); {
-	case height > s.engine.CommittedHeight() || height == 0 && s.engine.ExecutedTime() <= id.Deadline():
-		w.isComplete = true
-	case height > 0:
-		w.isSearching = true
-		s.lookups.addHeight(height, w)
-	default:
-		s.lookups.addSearch(w)
-	}
-}
-
 func (s *Set) finishRegistrationSearch(w *watch, result archive.SearchResult) {
 	w.isSearching, w.isComplete = false, result.IsCovered
 	s.scheduleCheck(w)
@@ -76,7 +55,7 @@ func (s *Set) finishRegistrationSearch(w *watch, result archive.SearchResult) {
 // maybeScheduleCheck selects the few watches that can end without an event.
 func (s *Set) maybeScheduleCheck(w *watch, retired label.Set) {
 	needsCheck := func(to waiter) bool { return retired.Contains(to.destination) || to.getRoute().settledHeight > 0 }
-	if !w.isSearching && (!w.isComplete || slices.ContainsFunc(w.waiters, needsCheck)) {
+	if !w.isNew && !w.isSearching && (!w.isComplete || slices.ContainsFunc(w.waiters, needsCheck)) {
 		s.scheduleCheck(w)
 	}
 }
@@ -87,42 +66,64 @@ func (s *Set) scheduleCheck(w *watch) {
 	}
 }
 
-// runChecks needs exactly the committed state.
-func (s *Set) runChecks() {
-	for _, w := range s.dueChecks {
-		w.isCheckDue = false
-		if _, isOpen := s.ledger.FindRegistration(w.id); isOpen || w.hasEnded() {
-			continue
-		}
-		w.waiters = slices.DeleteFunc(w.waiters, func(to waiter) bool {
-			hasResponse := s.maybeRespondWithoutEvent(w, to)
-			if hasResponse {
-				to.Session.ChargeMemory(-session.EntryOverheadBytes)
-			}
-			return hasResponse
-		})
-		if w.hasEnded() {
-			delete(s.registrations, w.id)
-		}
-	}
-	s.dueChecks = nil
+// check asks whether one waiter can end without an event.
+type check struct {
+	watch      *watch
+	waiter     waiter
+	isComplete bool
+	// hasResponse is the result.
+	hasResponse bool
 }
 
-// maybeRespondWithoutEvent takes a waiter of an order that is not open at this issuer.
-func (s *Set) maybeRespondWithoutEvent(w *watch, to waiter) (hasResponse bool) {
-	route := to.getRoute()
-	route.issuers.Add(s.loop.ID().Ledger)
-	switch {
-	case route.settledHeight > 0:
-		if s.channels.GetLinkedHeight(to.destination) < route.settledHeight {
-			return false
+// startChecks responds once the state that it has read is committed. After a revert, Sweep schedules the checks again.
+func (s *Set) startChecks() {
+	if s.isChecking || len(s.dueChecks) == 0 {
+		return
+	}
+	var checks []check
+	for _, w := range s.dueChecks {
+		w.isCheckDue = false
+		for _, to := range w.waiters {
+			checks = append(checks, check{watch: w, waiter: to, isComplete: w.isComplete})
 		}
-		batch := to.Session.GetResponse(binary.MaxVarintLen64)
-		batch.AcceptedTags = append(batch.AcceptedTags, to.Tag)
-	case !w.isComplete || s.ledger.IsOrderAbandoned(w.id, to.destination, route.issuers):
-		sendNotFound(to.Reply, archive.SearchResult{IsCovered: w.isComplete})
-	default:
+	}
+	s.dueChecks, s.isChecking = nil, true
+	var point *eventloop.ReadPoint
+	s.loop.ReadTables(func() {
+		point = s.engine.GetReadPoint()
+		for index := range checks {
+			checks[index].hasResponse = s.canEndWithoutEvent(&checks[index])
+		}
+	}, func() {
+		point.AfterCommit(func(isCommitted bool) {
+			s.isChecking = false
+			for _, c := range checks {
+				if isCommitted && c.hasResponse && slices.Contains(c.watch.waiters, c.waiter) {
+					s.respondWithoutEvent(c)
+				}
+			}
+		})
+	})
+}
+
+// canEndWithoutEvent needs the tables.
+func (s *Set) canEndWithoutEvent(c *check) bool {
+	if _, isOpen := s.ledger.FindRegistration(c.watch.id); isOpen {
 		return false
 	}
-	return true
+	route := c.waiter.getRoute()
+	if route.settledHeight > 0 {
+		return s.channels.GetLinkedHeight(c.waiter.destination) >= route.settledHeight
+	}
+	route.issuers.Add(s.loop.ID().Ledger)
+	return !c.isComplete || s.ledger.IsOrderAbandoned(c.watch.id, c.waiter.destination, route.issuers)
+}
+
+func (s *Set) respondWithoutEvent(c check) {
+	s.removeWaiter(c.watch, c.waiter.Reply)
+	if c.waiter.getRoute().settledHeight > 0 {
+		sendAcceptance(c.waiter.Reply)
+	} else {
+		sendNotFound(c.waiter.Reply, archive.SearchResult{IsCovered: c.isComplete})
+	}
 }

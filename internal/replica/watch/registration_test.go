@@ -6,6 +6,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/testkit/archivetest"
 	"github.com/tevora-clearing/tessera/internal/testkit/looptest"
@@ -31,6 +32,7 @@ func startRegistrationWatch(state *fakeState, settledHeight uint64) registration
 	f.HandleWatches(f.client.Reply.Session, []*api.Watch{
 		{OrderId: watchedID[:], IsRegistration: true, Destination: destinationLedger, SettledHeight: settledHeight},
 	})
+	f.readNewWatches()
 	return f
 }
 
@@ -90,9 +92,12 @@ func TestAbandonmentNeedsTheCommittedState(t *testing.T) {
 	state := &fakeState{Store: new(emptyArchive), blockTime: 1}
 	f := startRegistrationWatch(state, 0)
 	f.requireResponse(t, "")
-	state.isAbandoned, state.retired, state.hasUncommittedBlock = true, label.NewSet(destinationLedger), true
-	f.requireResponse(t, "")
-	state.hasUncommittedBlock = false
+	state.isAbandoned, state.retired = true, label.NewSet(destinationLedger)
+	for _, isCommitted := range []bool{false, true} {
+		state.uncommitted = eventloop.NewPendingReadPoint(6, 1)
+		f.requireResponse(t, "")
+		state.uncommitted.Resolve(isCommitted)
+	}
 	f.requireResponse(t, "abandoned")
 }
 
@@ -137,4 +142,18 @@ func TestMalformedRegistrationWatchIsInvalid(t *testing.T) {
 		f.HandleWatches(f.client.Reply.Session, []*api.Watch{entry})
 		f.client.ExpectError(t, api.ErrorCode_INVALID)
 	}
+}
+
+func TestWatchIsAnsweredByACommitDuringAnExecution(t *testing.T) {
+	f := startRegistrationWatch(&fakeState{}, 0)
+	f.CancelWatch(f.client.Reply, watchedID)
+	f.host.StartExecution()
+	f.HandleWatches(f.client.Reply.Session, []*api.Watch{{OrderId: watchedID[:], IsRegistration: true}})
+	f.StartLookups()
+	events, err := archive.ReadEvents(newRegisteredArchive(), 2)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.HandleCommit(events)
+	f.requireResponse(t, "event")
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
+	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/label"
@@ -23,21 +24,21 @@ import (
 type Engine interface {
 	CommittedHeight() uint64
 	CommittedTime() receipt.Timestamp
-	ExecutedTime() receipt.Timestamp
-	HasUncommittedBlock() bool
+	// GetReadPoint needs the tables.
+	GetReadPoint() *eventloop.ReadPoint
+	CommittedSummary() *execution.Summary
 }
 
-// Ledger holds the decisions on unexpired requests, including those of an uncommitted block.
+// Ledger holds the decisions on unexpired requests, including those of uncommitted blocks. Its methods need the tables.
 type Ledger interface {
 	PrefetchDecision(id *receipt.OrderID)
 	FindDecision(id receipt.OrderID) (height uint64, state state.DecisionState)
 	PrefetchRegistration(id *receipt.OrderID)
 	FindRegistration(id receipt.OrderID) (height uint64, isOpen bool)
 	IsOrderAbandoned(id receipt.OrderID, destination label.LedgerID, issuers label.Set) bool
-	RetiredLedgers() label.Set
 }
 
-// Channels tells the Set which blocks of other ledgers the state reflects.
+// Channels tells the Set which blocks of other ledgers the tables reflect.
 type Channels interface {
 	GetLinkedHeight(peer label.LedgerID) uint64
 }
@@ -54,10 +55,12 @@ type Set struct {
 
 	decisions, registrations watchesByID
 	// queue orders the sweep deterministically. It keeps ended watches until then.
-	queue   []*watch
-	lookups outcomeLookups
-	// dueChecks holds the watches for the next runChecks.
-	dueChecks []*watch
+	queue      []*watch
+	newWatches []newWatch
+	lookups    outcomeLookups
+	// dueChecks holds the watches for the next startChecks.
+	dueChecks  []*watch
+	isChecking bool
 }
 
 type watchesByID map[receipt.OrderID]*watch
@@ -93,6 +96,8 @@ type watch struct {
 	waiters                    []waiter
 	storage                    [1]waiter
 	isRegistration, isCheckDue bool
+	// isNew is set until the tables have been read for an earlier event.
+	isNew bool
 	// isComplete is set if the request was undecided and unexpired when the
 	// watch started, so that no event can have escaped the watch.
 	// For a registration, a search of an archive that covers the order also sets it.
@@ -133,15 +138,6 @@ func (w *watch) addWaiter(to waiter) {
 func (s *Set) HandleWatches(from *session.Session, entries []*api.Watch) {
 	const idBytes = len(receipt.OrderID{})
 	for _, entry := range entries {
-		switch {
-		case len(entry.OrderId) != idBytes:
-		case entry.IsRegistration:
-			s.ledger.PrefetchRegistration((*receipt.OrderID)(entry.OrderId))
-		default:
-			s.ledger.PrefetchDecision((*receipt.OrderID)(entry.OrderId))
-		}
-	}
-	for _, entry := range entries {
 		to := session.Reply{Session: from, Tag: entry.Tag}
 		if len(entry.OrderId) != idBytes {
 			to.SendError(api.ErrorCode_INVALID, fmt.Errorf("order_id has %d bytes, expected %d", len(entry.OrderId), idBytes))
@@ -152,10 +148,8 @@ func (s *Set) HandleWatches(from *session.Session, entries []*api.Watch) {
 		case err != nil:
 			to.SendError(api.ErrorCode_INVALID, err)
 		case !to.ReserveMemory(session.EntryOverheadBytes):
-		case entry.IsRegistration:
-			s.addRegistrationWatch(parsed, receipt.OrderID(entry.OrderId))
 		default:
-			s.AddWatch(to, receipt.OrderID(entry.OrderId))
+			s.addWaiter(parsed, receipt.OrderID(entry.OrderId), entry.IsRegistration)
 		}
 	}
 }
@@ -163,33 +157,32 @@ func (s *Set) HandleWatches(from *session.Session, entries []*api.Watch) {
 // AddWatch answers to with the decision on id, now or later. The caller has
 // charged session.EntryOverheadBytes.
 func (s *Set) AddWatch(to session.Reply, id receipt.OrderID) {
-	if existing := s.decisions[id]; existing != nil {
-		existing.addWaiter(waiter{Reply: to})
-		return
-	}
-	w := s.startWatch(s.decisions, waiter{Reply: to}, id)
-	height, decided := s.ledger.FindDecision(id)
-	switch {
-	case decided == state.DecisionNone:
-		// An uncommitted block past the deadline may have pruned the decision.
-		w.isComplete = s.engine.ExecutedTime() <= id.Deadline()
-		s.maybeExpireWatch(w)
-	case height <= s.engine.CommittedHeight():
-		s.lookups.addHeight(height, w)
-	}
+	s.addWaiter(waiter{Reply: to}, id, false)
 }
 
-func (s *Set) startWatch(byID watchesByID, to waiter, id receipt.OrderID) *watch {
-	w := &watch{id: id}
+func (s *Set) selectWatches(isRegistration bool) watchesByID {
+	if isRegistration {
+		return s.registrations
+	}
+	return s.decisions
+}
+
+func (s *Set) addWaiter(to waiter, id receipt.OrderID, isRegistration bool) {
+	byID := s.selectWatches(isRegistration)
+	if existing := byID[id]; existing != nil {
+		existing.addWaiter(to)
+		return
+	}
+	w := &watch{id: id, isRegistration: isRegistration, isNew: true}
 	w.waiters = append(w.storage[:0], to)
 	byID[id], s.queue = w, append(s.queue, w)
-	return w
+	s.newWatches = append(s.newWatches, newWatch{watch: w, startHeight: s.engine.CommittedHeight()})
 }
 
 // CancelWatch removes the waiter to of request id without a response. The watch of a decision that needs the
 // archive stays, so that its lookup remains charged, and a repeated watch gets the result.
 func (s *Set) CancelWatch(to session.Reply, id receipt.OrderID) {
-	if w := s.decisions[id]; w != nil && w.isComplete {
+	if w := s.decisions[id]; w != nil && (w.isComplete || w.isNew) {
 		s.removeWaiter(w, to)
 	}
 	if w := s.registrations[id]; w != nil {
@@ -212,7 +205,6 @@ func (s *Set) removeWaiter(w *watch, to session.Reply) {
 func (s *Set) HandleCommit(events *blockdata.Events) {
 	s.lookups.cacheBlock(events)
 	s.resolveWatches(events)
-	s.runChecks()
 }
 
 // endWatch calls respond for each waiter of w and removes w.
@@ -225,11 +217,7 @@ func (s *Set) endWatch(w *watch, respond func(to session.Reply)) {
 		respond(to.Reply)
 	}
 	w.waiters = nil
-	if w.isRegistration {
-		delete(s.registrations, w.id)
-	} else {
-		delete(s.decisions, w.id)
-	}
+	delete(s.selectWatches(w.isRegistration), w.id)
 }
 
 // resolveWatches answers the watches that a committed block decides.
@@ -272,11 +260,13 @@ func (s *Set) respondWithAcceptance(event []byte) {
 	case destination == s.loop.ID().Ledger:
 		w.isExported = true
 	default:
-		s.endWatch(w, func(to session.Reply) {
-			batch := to.Session.GetResponse(binary.MaxVarintLen64)
-			batch.AcceptedTags = append(batch.AcceptedTags, to.Tag)
-		})
+		s.endWatch(w, sendAcceptance)
 	}
+}
+
+func sendAcceptance(to session.Reply) {
+	batch := to.Session.GetResponse(binary.MaxVarintLen64)
+	batch.AcceptedTags = append(batch.AcceptedTags, to.Tag)
 }
 
 func (s *Set) respondWithNotFound(w *watch, result archive.SearchResult) {
@@ -303,7 +293,7 @@ func (s *Set) FailAll(cause error) {
 // maybeExpireWatch ends w if a committed block is past its deadline.
 func (s *Set) maybeExpireWatch(w *watch) {
 	switch {
-	case w.isSearching || s.engine.CommittedTime() <= w.id.Deadline():
+	case w.isNew || w.isSearching || s.engine.CommittedTime() <= w.id.Deadline():
 	case w.isComplete && w.isExported: // The refusal follows.
 	case w.isComplete:
 		s.respondWithNotFound(w, archive.SearchResult{IsCovered: true})
@@ -315,7 +305,7 @@ func (s *Set) maybeExpireWatch(w *watch) {
 // Sweep removes the watches that have ended, expired or lost their clients. It reports
 // whether a deadline has passed that only a new block can confirm.
 func (s *Set) Sweep() (needsBlock bool) {
-	blockTime, now, retired := s.engine.CommittedTime(), s.loop.WallTime(), s.ledger.RetiredLedgers()
+	blockTime, now, retired := s.engine.CommittedTime(), s.loop.WallTime(), s.engine.CommittedSummary().Retired
 	s.queue = slices.DeleteFunc(s.queue, func(w *watch) bool {
 		if !slices.ContainsFunc(w.waiters, func(to waiter) bool { return to.Session.IsOpen() }) {
 			s.endWatch(w, func(session.Reply) {})

@@ -1,10 +1,13 @@
 package watch
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
+	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
@@ -21,14 +24,17 @@ type fakeState struct {
 	readErr        error
 	isCopying      bool
 
-	registrationHeight, linkedHeight         uint64
-	isOpen, isAbandoned, hasUncommittedBlock bool
-	retired                                  label.Set
+	registrationHeight, linkedHeight uint64
+	isOpen, isAbandoned              bool
+	// uncommitted is the block that the tables reflect, or nil.
+	uncommitted *eventloop.ReadPoint
+	retired     label.Set
 }
 
-func (s *fakeState) HasUncommittedBlock() bool             { return s.hasUncommittedBlock }
-func (*fakeState) PrefetchRegistration(*receipt.OrderID)   {}
-func (s *fakeState) RetiredLedgers() label.Set             { return s.retired }
+func (*fakeState) PrefetchRegistration(*receipt.OrderID) {}
+func (s *fakeState) CommittedSummary() *execution.Summary {
+	return &execution.Summary{Retired: s.retired}
+}
 func (s *fakeState) GetLinkedHeight(label.LedgerID) uint64 { return s.linkedHeight }
 
 func (s *fakeState) FindRegistration(receipt.OrderID) (uint64, bool) {
@@ -41,9 +47,12 @@ func (s *fakeState) IsOrderAbandoned(_ receipt.OrderID, destination label.Ledger
 
 func (*fakeState) CommittedHeight() uint64                    { return 5 }
 func (s *fakeState) CommittedTime() receipt.Timestamp         { return s.blockTime }
-func (s *fakeState) ExecutedTime() receipt.Timestamp          { return s.blockTime }
 func (*fakeState) PrefetchDecision(*receipt.OrderID)          {}
 func (s *fakeState) ReadCommit(uint64) (_, _ []byte, _ error) { return nil, nil, s.readErr }
+
+func (s *fakeState) GetReadPoint() *eventloop.ReadPoint {
+	return cmp.Or(s.uncommitted, &eventloop.ReadPoint{Height: 5, Time: s.blockTime})
+}
 
 func (s *fakeState) FindDecision(receipt.OrderID) (uint64, state.DecisionState) {
 	if s.decisionHeight == 0 {
@@ -57,6 +66,7 @@ func startWatch(state *fakeState) (*Set, *looptest.Host, *looptest.Client) {
 	host, client := looptest.NewHost(), looptest.NewClient(session.Client{}, 1<<20)
 	set := NewSet(host.Loop, state, state, state, state, func() bool { return state.isCopying })
 	set.HandleWatches(client.Reply.Session, []*api.Watch{{OrderId: make([]byte, len(receipt.OrderID{}))}})
+	set.readNewWatches()
 	return set, host, client
 }
 

@@ -110,3 +110,16 @@ func (c *Client) ExpectError(t *testing.T, expected api.ErrorCode) {
 		t.Errorf("response is {%v}, expected one error with code %v", response, expected)
 	}
 }
+
+// StartExecution gives the tables to the execute stage, until finish is called.
+func (h *Host) StartExecution() (finish func()) {
+	earlierTasks := h.TakeTasks()
+	h.Loop.StartTask(eventloop.NewTask(eventloop.ExecuteStage, func() {}))
+	h.Loop.StartQueuedExecution()
+	finishTask := h.TakeTasks()[0]
+	h.tasks = earlierTasks
+	return func() {
+		finishTask()
+		h.Loop.RunDeferredEvents()
+	}
+}

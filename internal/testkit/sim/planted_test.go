@@ -40,8 +40,8 @@ func TestPlantedBugs(t *testing.T) {
 		{"read_from_one_replica", randomSeeds, "client.go", "senders[key].Len() < proof.QuorumSize", "senders[key].Len() < 1"},
 		{"expiry_from_one_replica", randomSeeds, "../../clients/tracking/responses.go", "t.expired.Len() >= proof.QuorumSize", "t.expired.Len() >= 1"},
 		{"read_ignores_last_vote", "TestConsensusFaults/read_between", "../../replica/query/scheduler.go",
-			"!engine.HasUncommittedBlock() && engine.CommittedHeight() >= j.height &&",
-			"func() bool { s.config.Consensus.(*consensus.Core).RevertExecution(); return engine != nil }() &&"},
+			"s.startReads()",
+			"for i := range s.dueReads { s.dueReads[i].height = 0; s.config.Consensus.(*consensus.Core).RevertExecution() }; s.startReads()"},
 		{"label_omits_source", randomSeeds, "../../../label/label.go", "func (l *Label) AddEdge(from, to LedgerID) {",
 			"func (l *Label) AddEdge(from, to LedgerID) { l.Entries = slices.DeleteFunc(l.Entries, " +
 				"func(e Entry) bool { return e.Ledger == from && len(l.Entries) > 1 }); from = to"},
