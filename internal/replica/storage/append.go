@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/replica/compaction"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
@@ -14,76 +12,146 @@ import (
 // AppendState replaces the consensus state, which must not be empty. As after
 // every append, the next Sync makes it durable or returns its error.
 func (s *Store) AppendState(state []byte) {
-	r := record{kind: recordState, fields: [3][]byte{state}}
-	if s.prepareAppend(r) != nil {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.prepareAppend(record{kind: recordState, fields: [3][]byte{state}}) != nil {
 		return
 	}
 	s.state = bytes.Clone(state)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.appendToActive(r)
+	s.appendRecords(func() { s.appendToActive(s.buildStateRecord(&s.uncommitted)) })
 }
 
-// AppendBlock stores a block and its lock, which may be empty, at the height after
-// CommittedHeight. It replaces an earlier block at that height. The caller must not modify them afterwards.
-func (s *Store) AppendBlock(height uint64, block, lock []byte) {
-	if height < s.active.endHeight() {
-		_ = s.recordError(fmt.Errorf("%w: block height is %d, expected at least %d", ErrSequence, height, s.active.endHeight()))
+func (s *Store) buildStateRecord(uncommitted *uncommittedBlocks) record {
+	return record{kind: recordState, fields: [3][]byte{s.state, uncommitted.encodeLocations()}}
+}
+
+// AppendLockedBlocks replaces all uncommitted blocks from firstHeight on, and stores lock with the last of blocks. After
+// a crash, the log has all of them or the earlier ones. The caller must not modify them afterwards.
+func (s *Store) AppendLockedBlocks(firstHeight uint64, blocks [][]byte, lock []byte) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	records, stored := make([]record, len(blocks)), make([]record, len(blocks))
+	for index, block := range blocks {
+		records[index] = record{kind: recordBlock, height: firstHeight + uint64(index), fields: [3][]byte{block}}
 	}
-	r := record{kind: recordBlock, height: height, fields: [3][]byte{block, lock}}
-	if s.prepareAppend(r) != nil {
+	records[len(records)-1].fields[1] = lock
+	if s.prepareAppend(records...) != nil {
 		return
 	}
-	stored := compressRecord(r, &s.compressionBuffer)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.pendingBlocks[height], s.recent.lastBlock = s.appendToActive(stored), r
+	s.reserveBlockBuffers(len(records))
+	for index := range records {
+		stored[index] = compressRecord(records[index], &s.blockBuffers[index])
+	}
+	s.appendRecords(func() {
+		for index := range records {
+			s.appendBlockRecord(records[index], stored[index])
+		}
+	})
+}
+
+func (s *Store) reserveBlockBuffers(count int) {
+	for len(s.blockBuffers) < count {
+		s.blockBuffers = append(s.blockBuffers, nil)
+	}
+}
+
+// AppendBlock stores one block. Without a lock, it replaces the uncommitted blocks only together with
+// its commit. The caller must not modify block and lock afterwards.
+func (s *Store) AppendBlock(height uint64, block, lock []byte) {
+	if len(lock) > 0 {
+		s.AppendLockedBlocks(height, [][]byte{block}, lock)
+		return
+	}
+	r := record{kind: recordBlock, height: height, fields: [3][]byte{block}}
+	if s.prepareAppendBesideSync(r) == nil {
+		stored := compressRecord(r, &s.commitBuffer)
+		s.appendRecords(func() { s.appendBlockRecord(r, stored) })
+	}
+}
+
+// appendBlockRecord requires the mutex. stored is the result of compressRecord for r.
+func (s *Store) appendBlockRecord(r, stored record) {
+	if s.err == nil && r.height < s.active.endHeight() {
+		s.err = fmt.Errorf("%w: block height is %d, expected at least %d", ErrSequence, r.height, s.active.endHeight())
+	}
+	if s.err == nil {
+		s.uncommitted.addBlock(blockRecord{r.height, s.appendToActive(stored), r}, len(r.fields[1]) > 0)
+	}
 }
 
 // AppendCommit commits the latest block at height, which must follow
 // CommittedHeight. FindHeights returns height for each of indexKeys and ownerKeys. Only
 // indexKeys become Entry.Fingerprints. The caller must not modify certifiedHeader and events afterwards.
 func (s *Store) AppendCommit(height uint64, time int64, certifiedHeader, events []byte, indexKeys []uint64, ownerKeys ...uint64) {
-	if _, hasBlock := s.pendingBlocks[height]; !hasBlock || height != s.active.endHeight() {
-		_ = s.recordError(fmt.Errorf("%w: commit height is %d (block appended: %t), expected %d",
-			ErrSequence, height, hasBlock, s.active.endHeight()))
-	}
 	fingerprints := storagetypes.AppendFingerprints(nil, indexKeys)
 	r := record{kind: recordCommit, height: height, time: time, fields: [3][]byte{certifiedHeader, events, fingerprints}}
-	if s.prepareAppend(r) != nil {
+	if s.prepareAppendBesideSync(r) != nil {
 		return
 	}
-	stored := compressRecord(r, &s.compressionBuffer)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.active.addCommit(commitLocation{s.pendingBlocks[height], s.appendToActive(stored)}, r)
-	s.recent.addCommit(r, s.options.RecentBytes)
-	s.indexCommit(height, time, indexKeys, ownerKeys)
-	delete(s.pendingBlocks, height)
-	s.mayHaveTask = s.mayHaveTask || height == s.scrub.dueHeight || height == compaction.GetWindowEnd(height)
+	stored := compressRecord(r, &s.commitBuffer)
+	s.appendRecords(func() {
+		block := s.uncommitted.findBlock(height)
+		if hasBlock := block.location.size > 0; !hasBlock || height != s.active.endHeight() {
+			s.err = fmt.Errorf("%w: commit height is %d (block appended: %t), expected %d", ErrSequence, height, hasBlock, s.active.endHeight())
+			return
+		}
+		s.active.addCommit(commitLocation{block.location, s.appendToActive(stored)}, r)
+		s.recent.addCommit(block.content, r, s.options.RecentBytes)
+		s.indexCommit(height, time, indexKeys, ownerKeys)
+		s.uncommitted.commitBlock(height)
+		s.mayHaveTask = s.mayHaveTask || height == s.scrub.dueHeight || height == compaction.GetWindowEnd(height)
+	})
 }
 
-// prepareAppend does the I/O that must precede r: a rollover or a flush.
-func (s *Store) prepareAppend(r record) error {
-	err := s.Err()
-	switch {
-	case err != nil:
-	case r.countFieldBytes() > MaxRecordBytes:
-		err = fmt.Errorf("record at height %d has %d bytes, limit is %d", r.height, r.countFieldBytes(), MaxRecordBytes)
-	// A rollover just before a commit would copy its block.
-	case s.active.commitCount == MaxSegmentCommits || (r.kind != recordCommit && s.needsRollover()):
-		err = s.rollOverSegment(s.active.endHeight())
-	case len(s.output.buffer) >= flushThresholdBytes:
-		err = s.flushActive()
+// appendRecords calls add with the mutex, unless the Store has stopped.
+func (s *Store) appendRecords(add func()) {
+	s.rolloverMutex.Lock()
+	defer s.rolloverMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.err == nil {
+		s.hasUnsynced = true
+		add()
 	}
-	s.hasUnsynced = true
+}
+
+// prepareAppend does the I/O that must precede records of one kind: a rollover or a flush. It requires writeMutex.
+func (s *Store) prepareAppend(records ...record) error {
+	err := s.checkRecordSizes(records...)
+	if err == nil {
+		err = s.maybeRollOver(records[0].kind)
+	}
+	if err == nil && s.isBufferFull() {
+		err = s.flushActive(func() {}, func() {})
+	}
 	return s.recordError(err)
 }
 
-func (s *Store) needsRollover() bool {
+// prepareAppendBesideSync is prepareAppend for a caller without writeMutex. It leaves a flush to a holder of that.
+func (s *Store) prepareAppendBesideSync(r record) error {
+	if s.needsRollover(r.kind) {
+		s.writeMutex.Lock()
+	} else if !s.isBufferFull() || !s.writeMutex.TryLock() {
+		return s.checkRecordSizes(r)
+	}
+	defer s.writeMutex.Unlock()
+	return s.prepareAppend(r)
+}
+
+// checkRecordSizes returns the error that stopped the Store, if any.
+func (s *Store) checkRecordSizes(records ...record) error {
+	for _, r := range records {
+		if r.countFieldBytes() > MaxRecordBytes {
+			return s.recordError(fmt.Errorf("record at height %d has %d bytes, limit is %d", r.height, r.countFieldBytes(), MaxRecordBytes))
+		}
+	}
+	return s.Err()
+}
+
+func (s *Store) isBufferFull() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.active.sizeBytes >= s.rolloverSize || s.active.needsRescan
+	return len(s.output.buffer) >= flushThresholdBytes
 }
 
 // appendToActive requires the mutex.
@@ -93,50 +161,70 @@ func (s *Store) appendToActive(r record) extent {
 	return location
 }
 
-func (s *Store) flushActive() error {
-	if err := s.output.writeBuffer(); err != nil {
+// flushActive writes the buffer, and requires writeMutex. With the mutex, it calls appendLast for the
+// last records of this write and appendNext for the first ones of the next.
+func (s *Store) flushActive(appendLast, appendNext func()) error {
+	s.mutex.Lock()
+	appendLast()
+	s.output.detachBuffer()
+	appendNext()
+	s.mutex.Unlock()
+	if err := s.output.writeDetached(); err != nil {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.output.trimBuffer()
+	s.output.finishFlush()
 	return nil
 }
 
-// Sync makes all appends durable. If it returns nil, they survive power loss.
+// Sync makes all earlier appends durable. If it returns nil, they survive power loss.
 // After an error, any prefix of them may be durable and every later call fails.
 func (s *Store) Sync() error {
-	if err := s.Err(); err != nil || !s.hasUnsynced {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return s.syncIfNeeded()
+}
+
+// syncIfNeeded requires writeMutex.
+func (s *Store) syncIfNeeded() error {
+	s.mutex.Lock()
+	err, hasUnsynced := s.err, s.hasUnsynced
+	s.mutex.Unlock()
+	if err != nil || !hasUnsynced {
 		return err
 	}
 	return s.recordError(s.syncActive())
 }
 
 func (s *Store) syncActive() error {
-	// Each sync repeats the state, so that damage to earlier records cannot lose it.
-	s.mutex.Lock()
-	s.appendToActive(record{kind: recordState, fields: [3][]byte{s.state}})
-	s.mutex.Unlock()
-	if err := s.flushActive(); err != nil {
+	// Each sync repeats the state, so that damage to earlier records cannot lose it. The marker must precede
+	// the commits that are appended during the sync. No write includes it before the sync has succeeded.
+	var marker extent
+	err := s.flushActive(func() { s.appendToActive(s.buildStateRecord(&s.uncommitted)) }, func() { marker, s.hasUnsynced = s.appendMarker(), false })
+	if err != nil {
 		return err
 	}
 	if err := s.output.file.Sync(); err != nil {
 		return err
 	}
-	s.hasUnsynced = false
 	if s.damage != "" && s.state != nil {
 		if err := errors.Join(s.directory.Remove(recoveryFileName), s.directory.SyncDirectory()); err != nil {
 			return err
 		}
 		s.damage = ""
 	}
-	return s.markSynced()
+	return s.writePosition(int64(marker.offset))
+}
+
+func (s *Store) appendMarker() extent {
+	return s.appendToActive(record{kind: recordMarker, height: s.active.salt})
 }
 
 // markSynced records that the whole active segment is durable.
 func (s *Store) markSynced() error {
 	s.mutex.Lock()
-	marker := s.appendToActive(record{kind: recordMarker, height: s.active.salt})
+	marker := s.appendMarker()
 	s.mutex.Unlock()
 	return s.writePosition(int64(marker.offset))
 }
@@ -145,88 +233,11 @@ func (s *Store) markSynced() error {
 // to the last records is not mistaken for a torn tail after a power loss. Call
 // it when appends have paused. It does no I/O if nothing has changed.
 func (s *Store) SyncIdle() error {
-	if err := s.Sync(); err != nil || s.positionSynced {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if err := s.syncIfNeeded(); err != nil || s.positionSynced {
 		return err
 	}
 	s.positionSynced = true
 	return s.recordError(s.positionFile.Sync())
-}
-
-// rollOverSegment closes the active segment, and continues at firstHeight with
-// the given entries, the state and the uncommitted blocks above them.
-func (s *Store) rollOverSegment(firstHeight uint64, entries ...storagetypes.Entry) error {
-	if err := s.Sync(); err != nil {
-		return err
-	}
-	if err := s.startNextSegment(firstHeight, entries...); err != nil {
-		return err
-	}
-	return s.markSynced()
-}
-
-// startNextSegment is startSegment with the uncommitted blocks of the active segment, which must be synced.
-func (s *Store) startNextSegment(firstHeight uint64, entries ...storagetypes.Entry) error {
-	var blocks []record
-	for _, height := range slices.Sorted(maps.Keys(s.pendingBlocks)) {
-		if height >= firstHeight+uint64(len(entries)) {
-			block, err := s.readRecord(height, recordBlock)
-			if err != nil {
-				return err
-			}
-			blocks = append(blocks, block)
-		}
-	}
-	return s.startSegment(firstHeight, blocks, entries...)
-}
-
-// startSegment atomically creates a segment that is sufficient for a restart,
-// and makes it the active one.
-func (s *Store) startSegment(firstHeight uint64, blocks []record, entries ...storagetypes.Entry) error {
-	created, output, err := createSegment(s.directory, firstHeight, s.options.Identity)
-	if err != nil {
-		return err
-	}
-	appendRecord(output, created.salt, record{kind: recordState, fields: [3][]byte{s.state}})
-	appendEntries(created, output, entries)
-	pendingBlocks := map[uint64]extent{}
-	for _, block := range blocks {
-		pendingBlocks[block.height] = appendRecord(output, created.salt, block)
-	}
-	if err := publishSegment(s.directory, created, output); err != nil {
-		return errors.Join(err, output.file.Close())
-	}
-	previous := s.output
-	isPreviousFull := previous != nil && previous.size() >= s.rolloverSize
-	s.mutex.Lock()
-	if s.active != nil && s.active.commitCount > 0 {
-		s.insertSegments(s.active)
-	}
-	if previous != nil && cap(previous.buffer) > cap(output.buffer) {
-		output.buffer = append(previous.buffer[:0], output.buffer...)
-	}
-	s.active, s.output, s.pendingBlocks, s.mayHaveTask = created, output, pendingBlocks, true
-	s.rolloverSize = created.sizeBytes + s.computeSegmentBytes()
-	s.mutex.Unlock()
-	if isPreviousFull {
-		// Otherwise appends fragment the file, and each sync also writes a block of its extent tree.
-		output.file.Preallocate(s.rolloverSize)
-	}
-	if previous == nil {
-		return nil
-	}
-	return previous.file.Close()
-}
-
-// SkipToEntry durably commits entry, the block of an installed snapshot, and
-// leaves a gap in the archive below it. The state is kept.
-func (s *Store) SkipToEntry(entry storagetypes.Entry) error {
-	if entry.Height < s.active.endHeight() {
-		return fmt.Errorf("%w: entry height is %d, expected at least %d", ErrSequence, entry.Height, s.active.endHeight())
-	}
-	previous, wasEmpty := s.active, s.active.commitCount == 0
-	err := s.rollOverSegment(entry.Height, entry)
-	if err == nil && wasEmpty && previous.firstHeight < entry.Height {
-		err = s.removeSegmentFiles(previous)
-	}
-	return s.recordError(err)
 }

@@ -28,6 +28,9 @@ type appender struct {
 	buffer       []byte // the file's contents from bufferOffset on
 	bufferOffset int64
 	writtenBytes int64
+	// detached holds the file's contents from detachedOffset on while they are being written, and is the spare buffer otherwise.
+	detached       []byte
+	detachedOffset int64
 }
 
 func createAppender(directory FS, name string) (*appender, error) {
@@ -70,31 +73,47 @@ func (a *appender) appendBytes(data []byte) {
 	a.buffer = append(a.buffer, data...)
 }
 
-// writeBuffer writes the buffer to the file. It changes nothing that a
-// concurrent reader of the buffer uses.
-func (a *appender) writeBuffer() error {
-	if a.writtenBytes == a.size() {
+// detachBuffer starts a flush. Until finishFlush, appends may run beside writeDetached.
+func (a *appender) detachBuffer() {
+	wholeBytes := len(a.buffer) &^ (pageBytes - 1)
+	a.buffer, a.detached, a.detachedOffset = a.detached[:0], a.buffer, a.bufferOffset
+	a.appendBytes(a.detached[wholeBytes:])
+	a.bufferOffset += int64(wholeBytes)
+}
+
+// writeDetached changes nothing that getUnwritten uses.
+func (a *appender) writeDetached() error { return a.writePages(a.detached, a.detachedOffset) }
+
+func (a *appender) finishFlush() { a.writtenBytes = a.detachedOffset + int64(len(a.detached)) }
+
+// getUnwritten returns the bytes of a record that ends after writtenBytes.
+func (a *appender) getUnwritten(location extent) []byte {
+	buffer, offset := a.buffer, a.bufferOffset
+	if int64(location.offset) < offset {
+		buffer, offset = a.detached, a.detachedOffset
+	}
+	return buffer[int64(location.offset)-offset:][:location.size]
+}
+
+func (a *appender) writePages(data []byte, offset int64) error {
+	if a.writtenBytes == offset+int64(len(data)) {
 		return nil
 	}
-	pages := a.buffer[:roundUpToPage(len(a.buffer))]
-	clear(pages[len(a.buffer):])
-	_, err := a.file.WriteAt(pages, a.bufferOffset)
+	pages := data[:roundUpToPage(len(data))]
+	clear(pages[len(data):])
+	_, err := a.file.WriteAt(pages, offset)
 	return err
 }
 
-// trimBuffer drops the whole pages after writeBuffer has succeeded.
-func (a *appender) trimBuffer() {
+// flushBuffer is the flush of an appender that no other goroutine uses, and so needs no second buffer.
+func (a *appender) flushBuffer() error {
+	if err := a.writePages(a.buffer, a.bufferOffset); err != nil {
+		return err
+	}
 	a.writtenBytes = a.size()
 	wholeBytes := len(a.buffer) &^ (pageBytes - 1)
 	a.buffer = a.buffer[:copy(a.buffer, a.buffer[wholeBytes:])]
 	a.bufferOffset += int64(wholeBytes)
-}
-
-func (a *appender) flushBuffer() error {
-	if err := a.writeBuffer(); err != nil {
-		return err
-	}
-	a.trimBuffer()
 	return nil
 }
 

@@ -40,8 +40,8 @@ func TestRecentCommitsAreBoundedByAge(t *testing.T) {
 	var recent recentCommits
 	block := make([]byte, 1<<20)
 	for height := uint64(1); height <= 40; height++ {
-		recent.lastBlock = record{kind: recordBlock, height: height, fields: [3][]byte{block}}
-		recent.addCommit(record{kind: recordCommit, height: height, time: int64(height) * time.Second.Microseconds()}, 1<<30)
+		blockRecord := record{kind: recordBlock, height: height, fields: [3][]byte{block}}
+		recent.addCommit(blockRecord, record{kind: recordCommit, height: height, time: int64(height) * time.Second.Microseconds()}, 1<<30)
 	}
 	if recent.sizeBytes != 11<<20 {
 		t.Errorf("the commits have %d bytes, expected %d", recent.sizeBytes, 11<<20)

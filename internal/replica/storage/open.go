@@ -128,7 +128,7 @@ func (s *Store) resumeActiveSegment(scan *segmentScan, syncedBytes int64) error 
 		s.logger.Warn("truncating a torn tail that was never synced",
 			"file", s.active.logName(), "offset", s.active.sizeBytes, "bytes", scan.invalidBytes)
 	}
-	s.pendingBlocks, s.rolloverSize = scan.pendingBlocks, s.computeSegmentBytes()
+	s.uncommitted.locked, s.rolloverSize = scan.uncommitted.locked, s.computeSegmentBytes()
 	if s.damage == "" {
 		s.state = scan.state
 	}
@@ -140,11 +140,11 @@ func (s *Store) resumeActiveSegment(scan *segmentScan, syncedBytes int64) error 
 	if err != nil {
 		return err
 	}
-	if err := file.Sync(); err != nil || scan.formatVersion == FormatVersion && len(scan.replacements) == 0 {
+	if err := file.Sync(); err != nil || scan.formatVersion == FormatVersion && len(scan.uncommitted.staged) == 0 {
 		return err
 	}
 	// Earlier releases check only the version of the last segment, and take newer records for damage.
-	// A replacement must not be taken for the block of a later commit.
+	// A staged block must not take effect with a later lock or commit.
 	return s.startNextSegment(s.active.endHeight())
 }
 

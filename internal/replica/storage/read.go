@@ -138,7 +138,7 @@ func (s *Store) locateRecord(height uint64, kind recordKind) (view segmentView, 
 		return view, location, nil, fmt.Errorf("%w: height %d", errCompacted, height)
 	}
 	if height >= view.endHeight() {
-		location = s.pendingBlocks[height]
+		location = s.uncommitted.findBlock(height).location
 		if location.size == 0 || kind != recordBlock {
 			return view, location, nil, fmt.Errorf("%w: height is %d, committed height is %d", ErrNotFound, height, view.endHeight()-1)
 		}
@@ -148,7 +148,7 @@ func (s *Store) locateRecord(height uint64, kind recordKind) (view segmentView, 
 	if found == s.active {
 		view.sizeBytes = s.output.writtenBytes
 		if location.end() > view.sizeBytes {
-			data = bytes.Clone(s.output.buffer[int64(location.offset)-s.output.bufferOffset:][:location.size])
+			data = bytes.Clone(s.output.getUnwritten(location))
 		}
 	}
 	return view, location, data, nil

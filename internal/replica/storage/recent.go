@@ -19,16 +19,13 @@ func (c *recentCommit) countBytes() int64 {
 // recentCommits keeps the latest commits in memory until a compaction has encoded them,
 // so that neither it nor a reader of new blocks reads the log back. The Store's mutex guards it.
 type recentCommits struct {
-	// lastBlock is the latest block record.
-	lastBlock record
 	commits   []recentCommit // ascending and consecutive
 	sizeBytes int64
 }
 
 // addCommit removes the oldest commits beyond limitBytes and maxRecentAge.
-func (r *recentCommits) addCommit(commit record, limitBytes int64) {
-	added := recentCommit{r.lastBlock, commit}
-	r.lastBlock = record{}
+func (r *recentCommits) addCommit(block, commit record, limitBytes int64) {
+	added := recentCommit{block, commit}
 	if added.block.height != commit.height {
 		return // An earlier process has appended the block.
 	}
@@ -69,5 +66,8 @@ func (r *recentCommits) findRecord(height uint64, kind recordKind) (found record
 func (s *Store) findRecentRecord(height uint64, kind recordKind) (found record, isFound bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if block := s.uncommitted.findBlock(height).content; kind == recordBlock && block.kind == kind {
+		return block, true
+	}
 	return s.recent.findRecord(height, kind)
 }

@@ -13,7 +13,7 @@ const (
 	// recordMarker states that everything before it was synced. Its height field
 	// holds the segment's salt, so a scan can find it after a damaged record.
 	recordMarker recordKind = iota + 1
-	recordState             // fields: state
+	recordState             // fields: state, locations of the uncommitted blocks
 	recordBlock             // fields: block, lock
 	recordCommit            // fields: certified header, events, fingerprints
 	// The other kinds are in archive files.

@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
-	"maps"
-	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
@@ -17,9 +15,9 @@ import (
 const maxFalseRecordCount = 4096
 
 // recordRun is the content of a maximal sequence of valid records. Any record
-// before it may have been replaced by a damaged one, so it depends on none.
+// before it may have been replaced by a damaged one, so it depends only on those that its state records locate.
 type recordRun struct {
-	// entries are the heights that have both their block and their commit in the run.
+	// entries are the heights whose commit is in the run, and whose block is intact.
 	entries []storagetypes.Entry
 	// committedHeight is that of the last commit, or 0.
 	committedHeight uint64
@@ -77,8 +75,8 @@ func readRecordRun(data []byte, offset int, salt uint64) (run recordRun) {
 		return true
 	})
 	run.state, run.endOffset = scan.state, int(scan.endOffset)
-	for _, height := range slices.Sorted(maps.Keys(scan.pendingBlocks)) {
-		block, valid := decodeRecord(scan.pendingBlocks[height])
+	for _, locked := range scan.uncommitted.locked {
+		block, valid := decodeRecord(locked.location)
 		if !valid {
 			run.state = nil // It must not be used without every lock.
 		}
@@ -106,9 +104,9 @@ func groupEntries(entries []storagetypes.Entry, firstHeight, endHeight uint64) (
 }
 
 // findIntactTail returns the run that ends the synced log, if it shows everything
-// that the replica has promised. Its state replaces any damaged one. A block is
-// appended only after the commit below it, so a commit in the run shows that no
-// damaged record was the lock of an uncommitted block.
+// that the replica has promised. Its state replaces any damaged one, and locates the
+// locked blocks. Earlier releases appended a block only after the commit below it, so a commit
+// in the run shows that no damaged record was the lock of an uncommitted block.
 func findIntactTail(runs []recordRun, syncedBytes int64) (tail recordRun, found bool) {
 	for _, run := range runs {
 		if !run.precedesDamage && int64(run.endOffset) >= syncedBytes {

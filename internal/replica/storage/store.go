@@ -67,8 +67,9 @@ type Options struct {
 	Logger *slog.Logger
 }
 
-// Store is an open data directory. One goroutine, the writer, calls its methods;
-// those documented as concurrent may also be called by any other goroutine.
+// Store is an open data directory. One goroutine, the writer, calls its methods; those documented as concurrent
+// may also be called by any other. While the writer calls AppendState, AppendLockedBlocks or Sync, a second
+// goroutine may call AppendBlock and AppendCommit, which then wait for the disk only during a rollover.
 // After a write or sync has failed, every later Sync returns that error.
 type Store struct {
 	// volumes is directory together with the archive directory, if there is one.
@@ -78,19 +79,23 @@ type Store struct {
 	lock               io.Closer
 	dataFiles          *dataFileSet
 
-	// Only the writer uses these fields.
-	positionFile       File
-	state              []byte
-	damage             string // the content of the recovery file, while it exists
-	hasUnsynced        bool   // records other than markers await a sync
-	positionSynced     bool
-	positionBuffer     [pageBytes]byte
-	rolloverSize       int64
-	compressionBuffer  []byte
-	isFromFirstRelease bool
+	// writeMutex is held during each write to the log's files, and guards the following fields.
+	writeMutex     sync.Mutex
+	positionFile   File
+	state          []byte
+	damage         string // the content of the recovery file, while it exists
+	positionSynced bool
+	positionBuffer [pageBytes]byte
+	blockBuffers   [][]byte // for compression
 
-	// mutex guards the following fields, and is not held during I/O. The writer
-	// alone changes active, output and pendingBlocks, so it reads them without it.
+	// commitBuffer is for the compression of AppendBlock and AppendCommit.
+	commitBuffer       []byte
+	isFromFirstRelease bool
+	// rolloverMutex follows writeMutex, and keeps appends out of a segment that is being closed.
+	rolloverMutex sync.Mutex
+
+	// mutex guards the following fields, and is not held during I/O. A change
+	// of active or output also needs writeMutex, which suffices to read these pointers.
 	mutex sync.Mutex
 	catalog
 	index  archiveIndex
@@ -100,7 +105,9 @@ type Store struct {
 	damagedArchives  []*segment
 	active           *segment
 	output           *appender
-	pendingBlocks    map[uint64]extent
+	uncommitted      uncommittedBlocks
+	hasUnsynced      bool // records other than markers await a sync
+	rolloverSize     int64
 	pruneLimit       uint64
 	pruneLimitTime   int64
 	leasedHeight     uint64
@@ -189,13 +196,14 @@ func (s *Store) CommittedHeight() uint64 {
 	return s.active.endHeight() - 1
 }
 
-// HighestHeight returns the height of the highest block, committed or not.
+// HighestHeight returns the height of the highest block, committed or not. It is concurrent.
 func (s *Store) HighestHeight() uint64 {
-	highest := s.CommittedHeight()
-	for height := range s.pendingBlocks {
-		highest = max(highest, height)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if blocks := s.uncommitted.listBlocks(); len(blocks) > 0 {
+		return blocks[len(blocks)-1].height
 	}
-	return highest
+	return s.active.endHeight() - 1
 }
 
 // Err returns the error that stopped the Store, if any. It is concurrent.
