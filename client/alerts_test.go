@@ -55,7 +55,7 @@ func TestAlertNeedsOnlyTheController(t *testing.T) {
 		},
 	})
 	ctx, reader := newContext(t, hangTimeout), NewAlertReader(network.client)
-	for len(reader.ReadAlerts(ctx, Owner{network.owner.PublicKey(), network.owner}, label.NewSet(destinationLedger), AlertPosition{}, 1)) == 0 {
+	for len(reader.ReadAlerts(ctx, Owner{PublicKey: network.owner.PublicKey(), Signer: network.owner}, label.NewSet(destinationLedger), AlertPosition{}, 1)) == 0 {
 		if !timing.Sleep(ctx, suspectsGracePeriod) {
 			t.Fatal("the tainted receipt has no alert")
 		}

@@ -24,7 +24,8 @@ type Options struct {
 	Lifetime time.Duration
 	// Fast makes an order Saved on its destination's certificate alone, with Outcome.DependsOn, and lets it
 	// settle without its issuer if the destination's policy allows that. It has no effect on an order that
-	// fails receipt.Order.AllowsFastMode, such as a merge, or one with several owners, sources or issuers.
+	// fails receipt.Order.AllowsFastMode, such as a merge, or one with several owners, sources or issuers,
+	// nor on one with a lock, a freeze or an indivisible lot.
 	Fast bool
 	// Confirmed, which is the default, overrides Fast. It also makes BuildSplitByIssuer wait for the issuers.
 	Confirmed bool
@@ -41,23 +42,31 @@ type Options struct {
 	ExpectedVersions []uint64
 	// LiteralNumbers issues warrants without CheckWarrantNumbers.
 	LiteralNumbers bool
+	// CanSign, unless nil, reports whether the caller has a key. If it lacks one that a lock or a freeze needs, the request names
+	// the owner or the holder instead. Submit then returns a certified refusal that says whose signature is missing.
+	CanSign func(receipt.PublicKey) bool
 }
 
 func (o *Options) computeDeadline() receipt.Timestamp {
 	return reserveBuildTime().Add(cmp.Or(o.Lifetime, DefaultLifetime))
 }
 
-// BuildOrder returns the unsigned atomic order of items, whose inputs are states.
+// BuildOrder returns the unsigned atomic order of items, whose inputs are states. It names the signers that the
+// inputs' locks need, unless an item has an Authorization. It also builds an order that fails Request.CheckTerms.
 func (c *Client) BuildOrder(items []receipt.Item, states []receipt.State, destination label.LedgerID, options Options) (*Request, error) {
+	return c.buildAuthorizedOrder(options.authorizeItems(items, states), states, destination, options.computeDeadline(), options)
+}
+
+func (c *Client) buildAuthorizedOrder(items []receipt.Item, states []receipt.State, destination label.LedgerID, deadline receipt.Timestamp, options Options) (*Request, error) {
 	if err := options.CheckInputs(states); err != nil {
 		return nil, err
 	}
 	order := receipt.Order{Items: items, Header: receipt.OrderHeader{
-		Reference: options.Reference, Destination: destination, Deadline: options.computeDeadline(),
+		Reference: options.Reference, Destination: destination, Deadline: deadline,
 		Trusted: options.Trusted, AllowTainted: options.AllowTainted,
 	}}
 	order.SetIssuers(states)
-	isFast := options.Fast && !options.Confirmed && order.AllowsFastMode()
+	isFast := options.Fast && !options.Confirmed && allowsFastMode(&order, states)
 	if isFast {
 		order.Header.Mode = receipt.ModeFast
 	}
@@ -66,7 +75,7 @@ func (c *Client) BuildOrder(items []receipt.Item, states []receipt.State, destin
 	}
 	request := c.MarkNew(NewOrder(c.Network(), order, states))
 	request.Fast, request.IsSearchUnverified = isFast, options.IsSearchUnverified
-	if _, err := receipt.ApplyOrder(request.ID, &order, states); err != nil {
+	if _, err := receipt.ApplyOrder(request.ID, &order, states); err != nil && !isRefusedByTerms(c.Manifest(), request, err) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	if err := request.checkRecipients(); err != nil {
@@ -97,26 +106,29 @@ func (c *Client) BuildSplit(state receipt.State, quantities []uint64, options Op
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	return c.buildSplit(state, backings, options)
+	return c.BuildOrder([]receipt.Item{newSplit(&state, backings)}, []receipt.State{state}, state.Controller, options)
 }
 
 // BuildSplitByIssuer returns the unsigned order that divides state into one
-// receipt per issuer. It is fast, so it settles while an issuer is down.
+// receipt per issuer. It is fast, so it settles while an issuer is down. The outputs keep a lock or a freeze.
+// The owner signs or, if Options.CanSign excludes that key, the lock's holder or the authority.
 func (c *Client) BuildSplitByIssuer(state receipt.State, options Options) (*Request, error) {
 	backings := make([]receipt.Backing, len(state.Backing))
 	for index, share := range state.Backing {
 		backings[index] = receipt.Backing{share}
 	}
 	options.Fast = true
-	return c.buildSplit(state, backings, options)
+	item := newSplit(&state, backings)
+	item.Inputs[0].Authorization = options.authorizeSeparation(c.Manifest(), &state)
+	return c.BuildOrder([]receipt.Item{item}, []receipt.State{state}, state.Controller, options)
 }
 
-func (c *Client) buildSplit(state receipt.State, backings []receipt.Backing, options Options) (*Request, error) {
+func newSplit(state *receipt.State, backings []receipt.Backing) receipt.Item {
 	outputs := make([]receipt.Output, len(backings))
 	for index, backing := range backings {
 		outputs[index] = receipt.Output{Owner: state.Owner, Backing: backing}
 	}
-	return c.BuildOrder([]receipt.Item{receipt.NewSplit(&state, outputs)}, []receipt.State{state}, state.Controller, options)
+	return receipt.NewSplit(state, outputs)
 }
 
 // BuildIssue returns the request that issues warrants at ledger, with their kinds
@@ -134,10 +146,15 @@ func (c *Client) BuildIssue(ledger label.LedgerID, warrants []message.Warrant, o
 	return request
 }
 
-// BuildRedeem returns the request that retires state at its issuer. The owner
-// and the operator sign it, and can pass it between them with EncodeOrderFile.
+// BuildRedeem returns the request that retires state at its issuer. The owner, the
+// operator and the holder of an unexpired lock sign it, and can pass it between them with EncodeOrderFile.
 func (c *Client) BuildRedeem(state receipt.State, options Options) *Request {
-	request := c.buildRequest(message.Request{Kind: message.RequestRedeem, Ledger: state.Controller, Input: state.AsInput()}, options)
+	content := message.Request{Kind: message.RequestRedeem, Ledger: state.Controller, Input: state.AsInput()}
+	isLocked := state.Terms.HasLock() && !state.Terms.Lock.IsExpired(receipt.NewTimestamp(time.Now()))
+	if isLocked && (options.canSign(state.Terms.Lock.Holder) || !options.canSign(state.Owner)) {
+		content.Holder = state.Terms.Lock.Holder
+	}
+	request := c.buildRequest(content, options)
 	request.InputStates = []receipt.State{state}
 	request.buildError = options.CheckInputs(request.InputStates)
 	if manifest := c.Manifest(); manifest.HasLedger(state.Controller) {

@@ -55,6 +55,8 @@ type FeedPosition struct {
 	Network receipt.NetworkID `json:"network"`
 	Owner   receipt.PublicKey `json:"owner"`
 	Heights FeedCursor        `json:"heights"`
+	// AsHolder is that of the Owner.
+	AsHolder bool `json:"as_holder,omitempty"`
 	// Offsets counts the events already returned from the block after each height.
 	Offsets map[label.LedgerID]int `json:"offsets,omitempty"`
 	// FullPageCount counts the successive pages with HasMore.
@@ -84,6 +86,8 @@ func (c *Client) ResumeFeed(ctx context.Context, owner Owner, ledgers label.Set,
 		return FeedPage{}, fmt.Errorf("%w: the cursor belongs to network %v, expected %v", ErrInvalidRequest, position.Network, c.Network())
 	case isBound && position.Owner != owner.PublicKey:
 		return FeedPage{}, fmt.Errorf("%w: the cursor belongs to the feed of another owner", ErrInvalidRequest)
+	case isBound && position.AsHolder != owner.AsHolder:
+		return FeedPage{}, fmt.Errorf("%w: the cursor has as_holder %v, expected %v", ErrInvalidRequest, position.AsHolder, owner.AsHolder)
 	}
 	c.startFaultMonitor()
 	skippedCount := 0
@@ -126,7 +130,7 @@ func (c *Client) advanceFeed(owner Owner, ledgers label.Set, position *FeedPosit
 	}
 	page.Events = sortCausally(page.Events)
 	page.reportRetirements(retired, limit)
-	next := FeedPosition{Network: c.Network(), Owner: owner.PublicKey, Heights: page.Next, Offsets: offsets}
+	next := FeedPosition{Network: c.Network(), Owner: owner.PublicKey, AsHolder: owner.AsHolder, Heights: page.Next, Offsets: offsets}
 	if page.HasMore {
 		next.FullPageCount = position.FullPageCount + 1
 	}
@@ -241,7 +245,7 @@ func (c *Client) readLedgerFeed(ctx context.Context, owner Owner, ledger label.L
 
 // readFeedRange returns the first page of owner's events after seenHeight, up to and including height.
 func (c *Client) readFeedRange(ctx context.Context, owner Owner, ledger label.LedgerID, seenHeight, height uint64) (FeedPage, error) {
-	query := api.FeedQuery{OwnerAccess: c.proveAccess(owner, ledger), FromHeight: seenHeight + 1, ToHeight: height}
+	query := api.FeedQuery{OwnerAccess: c.proveAccess(owner, ledger), FromHeight: seenHeight + 1, ToHeight: height, AsHolder: owner.AsHolder}
 	answer, err := c.QueryMatching(ctx, ledger, api.QueryFeed, encodeQuery(query))
 	if err != nil {
 		return FeedPage{}, err

@@ -23,6 +23,7 @@ type feedReadKey struct {
 	owner      receipt.PublicKey
 	seenHeight uint64
 	hasAccess  bool
+	asHolder   bool
 }
 
 // feedRead is a running or finished call of readLedgerFeed. page and err are valid once done is closed.
@@ -100,7 +101,7 @@ func (c *Client) waitForLedgerFeed(ctx context.Context, owner Owner, ledger labe
 	if err := c.checkLedger(ledger); err != nil {
 		return FeedPage{}, err
 	}
-	pending, key := &c.getSession(ledger).pendingReads, feedReadKey{owner.PublicKey, seenHeight, c.canFollow(owner, label.NewSet(ledger))}
+	pending, key := &c.getSession(ledger).pendingReads, feedReadKey{owner.PublicKey, seenHeight, c.canFollow(owner, label.NewSet(ledger)), owner.AsHolder}
 	read := pending.takeRead(key)
 	isContinued := read != nil
 	if !isContinued {

@@ -50,7 +50,7 @@ func (s faultySigner) Sign([32]byte) [64]byte { return s.Signer.Sign([32]byte{})
 func TestFeedReportsASignerWhoseSignatureIsInvalid(t *testing.T) {
 	t.Parallel()
 	network := startFakeNetwork(t)
-	_, err := network.client.ReadFeed(t.Context(), Owner{network.owner.PublicKey(), faultySigner{network.owner}}, label.NewSet(sourceLedger), nil)
+	_, err := network.client.ReadFeed(t.Context(), Owner{PublicKey: network.owner.PublicKey(), Signer: faultySigner{network.owner}}, label.NewSet(sourceLedger), nil)
 	if !errors.Is(err, ErrPermissionDenied) {
 		t.Errorf("error is %v, expected ErrPermissionDenied", err)
 	}

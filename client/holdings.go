@@ -28,6 +28,15 @@ const ownerAccessLifetime = 10 * time.Minute
 type Owner struct {
 	PublicKey receipt.PublicKey
 	Signer    Signer
+	// AsHolder selects the receipts that are locked to PublicKey, instead of those that it owns.
+	AsHolder bool
+}
+
+func (o *Owner) selectsState(state *receipt.State) bool {
+	if o.AsHolder {
+		return state.Terms.IsLockedTo(o.PublicKey)
+	}
+	return state.Owner == o.PublicKey
 }
 
 func (c *Client) proveAccess(owner Owner, ledger label.LedgerID) api.OwnerAccess {
@@ -90,7 +99,7 @@ func (s holdingsSource) GetHeight(ctx context.Context, ledger label.LedgerID) (u
 }
 
 func (s holdingsSource) SelectReceipt(ledger label.LedgerID, view *message.ReceiptView) (*message.ReceiptView, bool) {
-	return view, view.State.Owner == s.owner.PublicKey && checkView(ledger, view) == nil
+	return view, s.owner.selectsState(&view.State) && checkView(ledger, view) == nil
 }
 
 func (s holdingsSource) ReadEvents(ctx context.Context, ledger label.LedgerID, afterHeight, maxHeight uint64, visit func(uint64, *message.Event)) (uint64, error) {
@@ -106,7 +115,7 @@ func (s holdingsSource) ReadEvents(ctx context.Context, ledger label.LedgerID, a
 func (s holdingsSource) ScanRange(ctx context.Context, ledger label.LedgerID, minHeight uint64, rangeIndex uint32, visit func(*message.ReceiptView)) (bool, error) {
 	ctx, cancel := s.newPageContext(ctx, ledger)
 	defer cancel()
-	query := api.HoldingsQuery{OwnerAccess: s.proveAccess(s.owner, ledger), RangeIndex: rangeIndex, MinHeight: minHeight}
+	query := api.HoldingsQuery{OwnerAccess: s.proveAccess(s.owner, ledger), RangeIndex: rangeIndex, MinHeight: minHeight, AsHolder: s.owner.AsHolder}
 	ids, isLastRange, err := s.listCandidates(ctx, ledger, query)
 	if err != nil {
 		return false, err

@@ -50,7 +50,7 @@ func TestFaultyLedgerCannotPostponeEndOfFeed(t *testing.T) {
 	answers := map[string][]byte{api.QueryHeight: encodeQuery(1 << 30), api.QueryFeed: encodeQuery(api.EventsResult{NextHeight: 2})}
 	answers[api.QueryActivity] = encodeQuery(api.ActivityResult{Height: 1, Owners: []api.OwnerActivity{{Owner: network.owner.PublicKey(), Height: 1}}})
 	network.setScript(fakeScript{query: func(_ proof.ReplicaID, query *api.Query) []byte { return answers[query.Kind] }})
-	page, err := network.client.ReadFeed(t.Context(), Owner{network.owner.PublicKey(), network.owner}, label.NewSet(thirdLedger), nil)
+	page, err := network.client.ReadFeed(t.Context(), Owner{PublicKey: network.owner.PublicKey(), Signer: network.owner}, label.NewSet(thirdLedger), nil)
 	if err != nil || page.HasMore || page.Next[thirdLedger] != 1 || !page.Unavailable.Contains(thirdLedger) {
 		t.Errorf("page is %+v with error %v, expected a last page at height 1 that lists ledger %d as unavailable", page, err, thirdLedger)
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -42,7 +43,7 @@ func EncodeOrderFile(network receipt.NetworkID, request *Request) ([]byte, error
 	file := orderFile{Network: network, InputStates: request.InputStates, Signatures: request.listSignatures(), IsSearchUnverified: request.IsSearchUnverified}
 	if request.Kind == message.RequestRedeem {
 		unsigned := request.Request
-		unsigned.OwnerSignature, unsigned.OperatorSignature = receipt.Signature{}, receipt.Signature{}
+		unsigned.OwnerSignature, unsigned.HolderSignature, unsigned.OperatorSignature = receipt.Signature{}, receipt.Signature{}, receipt.Signature{}
 		file.Format, file.Order = redemptionFileFormat, unsigned.AppendTo(nil)
 	} else {
 		file.Format, file.Order = orderFileFormat, request.Order.AppendTo(nil)
@@ -118,7 +119,7 @@ func (f *orderFile) decodeContent() (message.Request, error) {
 		return message.Request{Kind: message.RequestOrder, Order: order}, err
 	case redemptionFileFormat:
 		content, err := message.ParseRequest(f.Order)
-		isSigned := content.OwnerSignature != receipt.Signature{} || content.OperatorSignature != receipt.Signature{}
+		isSigned := cmp.Or(content.OwnerSignature, content.HolderSignature, content.OperatorSignature) != receipt.Signature{}
 		if err == nil && (content.Kind != message.RequestRedeem || isSigned) {
 			err = fmt.Errorf("order is a request of kind %v, expected an unsigned redemption", content.Kind)
 		}
@@ -145,6 +146,8 @@ func (r *Request) checkFileContent(network receipt.NetworkID) error {
 		return errors.New("the redemption is not from BuildRedeem or ParseOrderFile")
 	case len(r.InputStates) != 1 || r.InputStates[0].AsInput() != r.Input:
 		return fmt.Errorf("input_states is not the one state of receipt %v that the redemption names", r.Input.ID)
+	case r.HasHolder() && !r.InputStates[0].Terms.IsLockedTo(r.Holder):
+		return fmt.Errorf("the redemption names the holder %v, but receipt %v is not locked to that key", r.Holder.Address(), r.Input.ID)
 	}
 	return nil
 }

@@ -51,6 +51,8 @@ type Outcome struct {
 	Reference string
 	// Reason is set if Status is Refused.
 	Reason message.Reason
+	// Explanation, if Reason comes from the terms of an input, names that receipt and whose signature it needs.
+	Explanation string
 	// Cause is the last failure seen, if any, when Status is Pending.
 	Cause error
 	// Receipts holds the outputs if Status is Saved.
@@ -105,7 +107,11 @@ func (o *Outcome) Event() message.Event {
 }
 
 // DescribeReason returns Reason.Describe, followed by the name of the issuer that the reason refers to, if any.
+// An Explanation replaces the general description.
 func (o *Outcome) DescribeReason(manifest *proof.Manifest) string {
+	if o.Explanation != "" {
+		return o.Reason.String() + ": " + o.Explanation
+	}
 	if o.Reason.NamesIssuer() {
 		return o.Reason.Describe() + ": " + manifest.DescribeLedger(o.Event().Ledger)
 	}

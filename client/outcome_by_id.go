@@ -60,6 +60,7 @@ func (c *Client) resolveRequest(ctx context.Context, id receipt.OrderID, getOutc
 			cancelSearch()
 			outcome, err := getOutcome(response.value)
 			c.completeRedeemedOutcome(ctx, &outcome)
+			c.explainFromLedgers(ctx, response.value, &outcome)
 			if errors.Is(err, ErrLedgerRetired) {
 				err = fmt.Errorf("%w; %s", err, retiredOrderAdvice)
 			}

@@ -60,6 +60,7 @@ func (c *Client) ParseTrustedOutcome(request *Request, encoded []byte) (Outcome,
 	if outcome.Status != Saved && outcome.Status != Refused {
 		return Outcome{}, fmt.Errorf("outcome of %v has status %d, expected %d or %d", request.ID, outcome.Status, Saved, Refused)
 	}
+	request.ExplainRefusal(c.Manifest(), &outcome)
 	if outcome.Status == Refused && reader.Len() == 0 {
 		return outcome, reader.Err()
 	}

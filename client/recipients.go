@@ -31,8 +31,12 @@ func (r *Request) checkRecipients() error {
 		recipients = append(recipients, r.Warrants[index].Owner)
 	}
 	for _, item := range r.Order.Items {
-		if item.Type != receipt.Split {
+		// The authority must be able to freeze, and then reassign, a receipt that was given to an invalid key.
+		if item.Type != receipt.Split && item.Inputs[0].GetRule() != receipt.RuleFreeze {
 			recipients = append(recipients, item.Owner)
+		}
+		if item.Terms.HasLock() {
+			recipients = append(recipients, item.Terms.Lock.Holder)
 		}
 		for _, output := range item.Outputs {
 			recipients = append(recipients, output.Owner)

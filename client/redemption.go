@@ -9,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -69,10 +70,10 @@ func (c *Client) fetchRedemptionProof(ctx context.Context, outcome *Outcome) ([]
 	var request *Request
 	err := c.Query(ctx, issuer, api.QueryRequest, outcome.OrderID[:], func(answer []byte) error {
 		content, err := message.ParseRequest(answer)
-		signed := message.OwnerSignature{Owner: content.Input.Owner, Signature: content.OwnerSignature}
-		content.OwnerSignature = receipt.Signature{}
+		signatures := (&Request{Request: content}).listRedemptionSigners()
+		content.OwnerSignature, content.HolderSignature = receipt.Signature{}, receipt.Signature{}
 		request = NewRequest(c.Network(), content)
-		if err != nil || request.ID != outcome.OrderID || request.addVerifiedSignatures([]message.OwnerSignature{signed}) != nil {
+		if err != nil || request.ID != outcome.OrderID || request.addVerifiedSignatures(signatures) != nil {
 			return fmt.Errorf("%w: a replica of ledger %d returned another request than the signed redemption %v", ErrNotFound, issuer, outcome.OrderID)
 		}
 		return nil
@@ -93,7 +94,7 @@ func (c *Client) fetchRedemptionProof(ctx context.Context, outcome *Outcome) ([]
 }
 
 // verifyRedemption returns the redeemed view, if ledger has certified in event the redemption request, a result of parseOrderFile.
-func verifyRedemption(request *Request, event *message.Event, ledger label.LedgerID) (message.ReceiptView, error) {
+func verifyRedemption(request *Request, event *message.Event, ledger label.LedgerID, now receipt.Timestamp) (message.ReceiptView, error) {
 	redeemed := message.ReceiptView{Status: message.StatusRedeemed, State: request.InputStates[0]}
 	isInput := func(view message.ReceiptView) bool {
 		return listing.GetVersion(&view) == listing.GetVersion(&redeemed) && (!view.HasState() || view.State.Equal(&redeemed.State))
@@ -103,8 +104,12 @@ func verifyRedemption(request *Request, event *message.Event, ledger label.Ledge
 		return redeemed, fmt.Errorf("event is %v of %v at ledger %d, expected Redeemed of %v at ledger %d", event.Kind, event.ID, ledger, request.ID, request.Ledger)
 	case len(event.Receipts) != 1 || !isInput(event.Receipts[0]) || redeemed.State.Backing.Issuers() != label.NewSet(ledger):
 		return redeemed, fmt.Errorf("%w: ledger %d certified another receipt than that of redemption %v, or one that it has not issued", ErrDishonestLedger, ledger, request.ID)
+	case proof.CheckRedemptionTerms(&request.Request, &redeemed.State, now) != message.ReasonNone:
+		return redeemed, fmt.Errorf("%w: ledger %d certified redemption %v, which the receipt's lock or freeze excludes", ErrDishonestLedger, ledger, request.ID)
 	case slices.Contains(request.ListMissingSigners(), request.Input.Owner):
 		return redeemed, fmt.Errorf("redemption %v lacks the signature of its owner", request.ID)
+	case request.HasHolder() && slices.Contains(request.ListMissingSigners(), request.Holder):
+		return redeemed, fmt.Errorf("redemption %v lacks the signature of the lock's holder", request.ID)
 	}
 	return redeemed, nil
 }

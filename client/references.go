@@ -78,8 +78,11 @@ func (c *Client) AddOrderIDs(ctx context.Context, events []Event, owners ...Owne
 }
 
 func (e *Event) hasParty(owner Owner) bool {
-	return slices.ContainsFunc(e.Details.Receipts, func(view message.ReceiptView) bool { return view.State.Owner == owner.PublicKey }) ||
+	return slices.ContainsFunc(e.Details.Receipts, func(view message.ReceiptView) bool { return owner.selectsState(&view.State) }) ||
 		slices.ContainsFunc(e.Details.Inputs, func(input message.SettledInput) bool {
+			if owner.AsHolder {
+				return bytes.HasPrefix(owner.PublicKey[:], input.HolderPrefix[:])
+			}
 			return bytes.HasPrefix(owner.PublicKey[:], input.OwnerPrefix[:])
 		})
 }

@@ -78,7 +78,7 @@ func NewRequest(network receipt.NetworkID, content message.Request) *Request {
 func NewOrder(network receipt.NetworkID, order receipt.Order, inputStates []receipt.State) *Request {
 	if inputStates != nil {
 		order.SetIssuers(inputStates)
-		if order.Header.Mode == receipt.ModeFast && !order.AllowsFastMode() {
+		if order.Header.Mode == receipt.ModeFast && !allowsFastMode(&order, inputStates) {
 			order.Header.Mode = receipt.ModeConfirmed
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// Sign adds the signature of an input's owner to an order, that of the owner
+// Sign adds the signature of a named signer to an order, that of the owner, the lock's holder
 // or the operator to a redemption, or that of its Signer to a cancellation.
 func (r *Request) Sign(signer Signer) {
 	r.addSignature(message.OwnerSignature{Owner: signer.PublicKey(), Signature: signer.Sign(r.ID)})
@@ -16,11 +16,14 @@ func (r *Request) Sign(signer Signer) {
 
 func (r *Request) addSignature(signed message.OwnerSignature) {
 	if r.Kind != message.RequestOrder {
-		isOperator := r.operatorKey != nil && signed.Owner == *r.operatorKey
+		isOperator, isHolder := r.operatorKey != nil && signed.Owner == *r.operatorKey, r.HasHolder() && signed.Owner == r.Holder
 		if isOperator {
 			r.OperatorSignature = signed.Signature
 		}
-		if !isOperator || signed.Owner == r.Input.Owner {
+		if isHolder {
+			r.HolderSignature = signed.Signature
+		}
+		if !isOperator && !isHolder || signed.Owner == r.Input.Owner {
 			r.OwnerSignature = signed.Signature
 		}
 	} else if index := message.FindSignature(r.Signatures, &signed.Owner); index >= 0 {
@@ -30,10 +33,10 @@ func (r *Request) addSignature(signed message.OwnerSignature) {
 	}
 }
 
-// ListMissingSigners returns who has yet to sign: the owners of an order's
-// inputs, or the owner and then the operator of a redemption.
+// ListMissingSigners returns who has yet to sign: the named signers of an order's
+// inputs, or the owner, the lock's holder and the operator of a redemption.
 func (r *Request) ListMissingSigners() []receipt.PublicKey {
-	signers, signatures := r.Order.AppendOwners([]receipt.PublicKey{}), r.listSignatures()
+	signers, signatures := r.Order.AppendSigners([]receipt.PublicKey{}), r.listSignatures()
 	for _, required := range r.listRedemptionSigners() {
 		signers = append(signers, required.Owner)
 	}
@@ -42,10 +45,10 @@ func (r *Request) ListMissingSigners() []receipt.PublicKey {
 
 // listSignatures returns the signatures of an order or a redemption. The result is never nil.
 func (r *Request) listSignatures() []message.OwnerSignature {
-	owners := r.Order.AppendOwners(nil)
-	// A file with the signature of a key that owns no input would not verify.
+	signers := r.Order.AppendSigners(nil)
+	// A file with the signature of a key that no input names would not verify.
 	signatures := slices.DeleteFunc(append([]message.OwnerSignature{}, r.Signatures...),
-		func(signed message.OwnerSignature) bool { return !slices.Contains(owners, signed.Owner) })
+		func(signed message.OwnerSignature) bool { return !slices.Contains(signers, signed.Owner) })
 	for _, required := range r.listRedemptionSigners() {
 		if required.Signature != (receipt.Signature{}) {
 			signatures = append(signatures, required)
@@ -59,23 +62,34 @@ func (r *Request) listRedemptionSigners() []message.OwnerSignature {
 	if r.Kind != message.RequestRedeem {
 		return nil
 	}
-	owner := message.OwnerSignature{Owner: r.Input.Owner, Signature: r.OwnerSignature}
-	if r.operatorKey == nil || *r.operatorKey == owner.Owner {
-		return []message.OwnerSignature{owner}
+	signers := []message.OwnerSignature{{Owner: r.Input.Owner, Signature: r.OwnerSignature}}
+	if r.HasHolder() && r.Holder != r.Input.Owner {
+		signers = append(signers, message.OwnerSignature{Owner: r.Holder, Signature: r.HolderSignature})
 	}
-	return []message.OwnerSignature{owner, {Owner: *r.operatorKey, Signature: r.OperatorSignature}}
+	if r.operatorKey != nil && message.FindSignature(signers, r.operatorKey) < 0 {
+		signers = append(signers, message.OwnerSignature{Owner: *r.operatorKey, Signature: r.OperatorSignature})
+	}
+	return signers
 }
 
 // ListSigners returns the distinct keys whose signatures r needs.
 func (r *Request) ListSigners(manifest *proof.Manifest) []receipt.PublicKey {
-	signers := r.Order.AppendOwners(nil)
+	signers := r.Order.AppendSigners(nil)
+	addSigner := func(key receipt.PublicKey) {
+		if !slices.Contains(signers, key) {
+			signers = append(signers, key)
+		}
+	}
 	if r.Kind == message.RequestRedeem {
-		signers = append(signers, r.Input.Owner)
+		addSigner(r.Input.Owner)
+	}
+	if r.HasHolder() {
+		addSigner(r.Holder)
 	}
 	if r.Kind.NeedsOperatorSignature() && manifest.HasLedger(r.Ledger) {
-		signers = append(signers, manifest.Ledgers[r.Ledger].OperatorKey)
+		addSigner(manifest.Ledgers[r.Ledger].OperatorKey)
 	}
-	return slices.Compact(signers)
+	return signers
 }
 
 // ListCancelSigners returns the distinct keys that may cancel an order: its named signers, and then the authority's.

@@ -16,7 +16,7 @@ import (
 // fails CheckRoute is not sent. After ErrOverloaded, this call has had no effect.
 func (c *Client) Submit(ctx context.Context, request *Request) (Outcome, error) {
 	return c.getOutcomeOrSavedProof(ctx, c.loadProofOfOrder(request), func(ctx context.Context) (Outcome, error) {
-		return waitForResult(func(done func(Outcome, error)) { c.SubmitAsync(ctx, request, done) })
+		return c.waitForOutcome(request, func(done func(Outcome, error)) { c.SubmitAsync(ctx, request, done) })
 	})
 }
 
@@ -68,7 +68,7 @@ func (c *Client) watchRequest(ctx context.Context, request *Request) (Outcome, e
 		return Outcome{OrderID: request.ID}, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	sources, _ := request.getRoute()
-	return waitForResult(func(done func(Outcome, error)) { c.startWatch(c.newOperation(ctx, request, done), sources) })
+	return c.waitForOutcome(request, func(done func(Outcome, error)) { c.startWatch(c.newOperation(ctx, request, done), sources) })
 }
 
 func (c *Client) startWatch(op *operation, sources label.Set) {
@@ -109,6 +109,12 @@ func (c *Client) addRegistrations(op *operation) {
 	for issuer := range op.ListAwaitedIssuers().All() {
 		c.getSession(issuer).trackRegistration(op)
 	}
+}
+
+func (c *Client) waitForOutcome(request *Request, start func(done func(Outcome, error))) (Outcome, error) {
+	outcome, err := waitForResult(start)
+	request.ExplainRefusal(c.Manifest(), &outcome)
+	return outcome, err
 }
 
 // waitForResult turns an asynchronous call into a blocking one.

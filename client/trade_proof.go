@@ -24,7 +24,7 @@ type tradeProofFile struct {
 	issuerProofs
 }
 
-// ProvenTrade is an order or a redemption that all its owners signed, and that its destination settled in
+// ProvenTrade is an order or a redemption that all its signers signed, and that its destination settled in
 // the block at Height and Time. The outputs may have moved or been tainted since.
 type ProvenTrade struct {
 	// Request has the order, its InputStates and its Signatures.
@@ -184,8 +184,10 @@ func (c *Client) fetchSignedOrder(ctx context.Context, source label.LedgerID, re
 			_ = request.addVerifiedSignatures(content.Signatures[index : index+1]) // A source checks only those for its own inputs.
 		}
 		for _, input := range request.Order.Inputs {
-			if input.Source == source && message.FindSignature(request.Signatures, &input.Owner) < 0 {
-				return fmt.Errorf("%w: ledger %d lacks the signature for input %v", ErrNotFound, source, input.ID)
+			for signer := range input.Signers {
+				if input.Source == source && message.FindSignature(request.Signatures, signer) < 0 {
+					return fmt.Errorf("%w: ledger %d lacks a signature for input %v", ErrNotFound, source, input.ID)
+				}
 			}
 		}
 		return nil
@@ -260,7 +262,7 @@ func (file *tradeProofFile) decodeAndVerify(manifest *proof.Manifest, encoded []
 		return ProvenTrade{}, fmt.Errorf("signed_order: %w", err)
 	}
 	if request.Kind == message.RequestRedeem {
-		output, err := verifyRedemption(request, &event, header.Ledger)
+		output, err := verifyRedemption(request, &event, header.Ledger, header.Time)
 		return ProvenTrade{Request: request, Outputs: []message.ReceiptView{output}, Height: header.Height, Time: header.Time}, err
 	}
 	destination := request.Order.Header.Destination
@@ -276,5 +278,5 @@ func (file *tradeProofFile) decodeAndVerify(manifest *proof.Manifest, encoded []
 		return ProvenTrade{}, fmt.Errorf("%w: ledger %d certified other outputs than those of order %v", ErrDishonestLedger, destination, request.ID)
 	}
 	uncertified, err := file.verifyIssuers(manifest, request, outputs)
-	return ProvenTrade{request, event.Receipts, header.Height, header.Time, uncertified}, cmp.Or(request.checkSignersComplete(), err)
+	return ProvenTrade{request, event.Receipts, header.Height, header.Time, uncertified}, cmp.Or(request.checkSignersComplete(), request.checkOfficialSigners(manifest), err)
 }

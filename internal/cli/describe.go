@@ -3,11 +3,14 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/tevora-clearing/tessera/internal/clients/display"
+	"github.com/tevora-clearing/tessera/internal/clients/termsform"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/common/quote"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -60,10 +63,36 @@ func (d *describer) describeStatus(view *message.ReceiptView) string {
 	if !view.Label.DisputedBy.IsEmpty() {
 		status += ", DISPUTED"
 	}
+	if view.State.Terms.HasLock() {
+		status += ", LOCKED"
+	}
+	if view.State.Terms.HasFreeze() {
+		status += ", FROZEN"
+	}
 	if view.Slot != receipt.NoSlot {
 		status += "; its ID has several records there, and this one has the slot key " + view.ComputeKey().String()
 	}
 	return status
+}
+
+// describeTerms returns one phrase for each of the lock, the freeze and the warrant of an indivisible lot.
+func (d *describer) describeTerms(terms *receipt.Terms) []string {
+	phrases := termsform.NewTerms(terms).Describe(d.describeOwner)
+	if terms.IsIndivisible() {
+		phrases = append(phrases, "indivisible lot of warrant "+quote.FormatText(terms.Warrant))
+	}
+	return phrases
+}
+
+// writeTableWithTerms is writeTable with a last column for the terms of each row, unless all of terms are nil.
+func (d *describer) writeTableWithTerms(output io.Writer, header []string, rows [][]string, terms []*receipt.Terms) {
+	if slices.ContainsFunc(terms, func(rowTerms *receipt.Terms) bool { return rowTerms != nil }) {
+		header = append(header, "TERMS")
+		for index := range rows {
+			rows[index] = append(rows[index], strings.Join(d.describeTerms(terms[index]), "; "))
+		}
+	}
+	writeTable(output, header, rows)
 }
 
 func (d *describer) describeBacking(backing receipt.Backing) []string {
@@ -100,6 +129,7 @@ func (d *describer) writeReceipt(output io.Writer, view *message.ReceiptView, wa
 		if _, hasName := d.keyNames[state.Owner]; hasName {
 			rows = appendRows(rows, "", state.Owner.Address().String())
 		}
+		rows = appendRows(rows, "Terms", d.describeTerms(state.Terms)...)
 	}
 	if view.Status.IsLive() {
 		rows = appendRows(rows, "Controller", d.manifest.DescribeLedger(state.Controller))
@@ -122,13 +152,14 @@ func (d *describer) writeReceipt(output io.Writer, view *message.ReceiptView, wa
 
 // writeReceiptTable writes one line per view.
 func (d *describer) writeReceiptTable(output io.Writer, views []*message.ReceiptView) {
-	rows := make([][]string, len(views))
+	rows, terms := make([][]string, len(views)), make([]*receipt.Terms, len(views))
 	for index, view := range views {
 		state := &view.State
+		terms[index] = state.Terms
 		rows[index] = []string{
 			state.ID.String(), state.Kind, receipt.FormatQuantity(state.Backing.Total()), d.describeOwner(state.Owner),
 			d.manifest.DescribeLedger(state.Controller), view.Label.Ledgers().String(), d.describeStatus(view),
 		}
 	}
-	writeTable(output, []string{"RECEIPT", "KIND", "QUANTITY", "OWNER", "CONTROLLER", "LABEL", "STATUS"}, rows)
+	d.writeTableWithTerms(output, []string{"RECEIPT", "KIND", "QUANTITY", "OWNER", "CONTROLLER", "LABEL", "STATUS"}, rows, terms)
 }

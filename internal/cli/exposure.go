@@ -18,6 +18,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
+	"github.com/tevora-clearing/tessera/internal/clients/termsform"
+	"github.com/tevora-clearing/tessera/internal/common/quote"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -103,7 +105,8 @@ func writeExposureTables(output io.Writer, manifest *proof.Manifest, exposure *i
 		rows := make([][]string, len(chunk))
 		for index, exposed := range chunk {
 			rows[index] = []string{
-				exposed.ID.String(), exposed.Kind, receipt.FormatQuantity(exposed.Quantity), manifest.DescribeLedger(exposed.Controller), exposed.Status,
+				exposed.ID.String(), exposed.Kind, receipt.FormatQuantity(exposed.Quantity), manifest.DescribeLedger(exposed.Controller),
+				strings.Join(append([]string{exposed.Status}, describeExposedTerms(exposed)...), "; "),
 			}
 		}
 		fmt.Fprintln(text)
@@ -123,7 +126,7 @@ func writeExposureTables(output io.Writer, manifest *proof.Manifest, exposure *i
 }
 
 func writeExposureCSV(output io.Writer, manifest *proof.Manifest, receipts []incident.ExposedReceipt) error {
-	fmt.Fprintln(output, "id,class,kind,quantity_mg,owner,controller,operator,status,owner_address")
+	fmt.Fprintln(output, "id,class,kind,quantity_mg,owner,controller,operator,status,owner_address,lock_holder,lock_purpose,freeze_reference,warrant")
 	return writeChunks(output, receipts, "", func(text *bytes.Buffer, chunk []incident.ExposedReceipt) error {
 		rows := make([][]string, len(chunk))
 		for index, exposed := range chunk {
@@ -132,9 +135,32 @@ func writeExposureCSV(output io.Writer, manifest *proof.Manifest, receipts []inc
 				escapeCell(exposed.Owner.String()), strconv.Itoa(int(exposed.Controller)), escapeCell(manifest.Ledgers[exposed.Controller].Operator), exposed.Status,
 				exposed.OwnerAddress.String(),
 			}
+			rows[index] = append(rows[index], listTermsCells(&exposed)...)
 		}
 		return csv.NewWriter(text).WriteAll(rows)
 	})
+}
+
+func describeExposedTerms(exposed *incident.ExposedReceipt) []string {
+	phrases := exposed.Describe(termsform.FormatAddress)
+	if exposed.Warrant != nil {
+		phrases = append(phrases, "warrant "+quote.FormatText(exposed.Warrant.Number))
+	}
+	return phrases
+}
+
+func listTermsCells(exposed *incident.ExposedReceipt) []string {
+	var holder, purpose, reference, warrant string
+	if exposed.Lock != nil {
+		holder, purpose = exposed.Lock.HolderAddress.String(), exposed.Lock.Purpose
+	}
+	if exposed.Freeze != nil {
+		reference = escapeCell(exposed.Freeze.Reference)
+	}
+	if exposed.Warrant != nil {
+		warrant = escapeCell(exposed.Warrant.Number)
+	}
+	return []string{holder, purpose, reference, warrant}
 }
 
 func formatSum(sum *incident.Quantity) string {

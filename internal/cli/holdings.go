@@ -26,15 +26,18 @@ func init() { registerCommand(newHoldingsCommand) }
 
 func newHoldingsCommand(env *environment) *cobra.Command {
 	var ledger wallet.LedgerName
-	command := &cobra.Command{Use: "holdings", Short: "List an owner's live receipts", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "holdings", Short: "List an owner's live receipts, or those locked to a holder", Args: cobra.NoArgs}
 	ownerName := command.Flags().String("owner", "", "owner, by address or by the name of a key or contact")
 	addLedgerNameFlag(command, &ledger, "ledger", "ledger to list (default: all; an operator's own if the profile lacks the owner's key)")
-	markFlagsRequired(command, "owner")
+	holderName := command.Flags().String("holder", "", "instead of an owner's receipts, list those that are locked to this holder")
+	command.MarkFlagsOneRequired("owner", "holder")
+	command.MarkFlagsMutuallyExclusive("owner", "holder")
 	return env.setSessionAction(command, defaultListTimeout, func(ctx context.Context, s *session, _ []string) error {
-		owner, ledgers, err := s.wallet.ParseScope(ctx, *ownerName, ledger)
+		owner, ledgers, err := s.wallet.ParseScope(ctx, cmp.Or(*ownerName, *holderName), ledger)
 		if err != nil {
 			return err
 		}
+		owner.AsHolder = *holderName != ""
 		views, unavailable, err := s.client.ListHoldings(ctx, owner, ledgers)
 		fields := map[string]any{"ledgers": ledgers, "unavailable_ledgers": unavailable}
 		if ledger == "" && ledgers.Len() < s.client.Keyring().RemainingLedgers().Len() {

@@ -54,6 +54,7 @@ func newImportCommand(env *environment) *cobra.Command {
 	flags.StringVar(&c.options.Encoding, "encoding", "utf-8", "the encoding of a file without a byte-order mark")
 	flags.BoolVar(&c.options.RoundDown, "round-down", false, "round quantities down to whole milligrams")
 	flags.BoolVar(&c.options.LiteralNumbers, "literal-numbers", false, "accept warrant numbers that look like formatted numbers or dates, or like issued ones in a wrong encoding")
+	flags.BoolVar(&c.options.Indivisible, "indivisible", false, "issue lots that cannot be split or merged, and keep their warrant numbers")
 	flags.BoolVar(&c.skipComparison, "skip-comparison", false, "do not compare already issued rows with the issued warrants")
 	flags.BoolVar(&c.dryRun, "dry-run", false, "check the file and print its warrants, but issue nothing")
 	flags.DurationVar(&c.timeout, "timeout", defaultOrderTimeout, "how long to wait for each batch of warrants")

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tevora-clearing/tessera/internal/clients/display"
+	"github.com/tevora-clearing/tessera/internal/clients/termsform"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica/server"
@@ -70,7 +70,7 @@ func newCreateManifestCommand(env *environment) *cobra.Command {
 }
 
 func (env *environment) setNoticePeriod(_ *cobra.Command, arguments []string) error {
-	period, err := display.ParsePeriod(arguments[0])
+	period, err := termsform.ParsePeriod(arguments[0])
 	if err != nil {
 		return newUsageError("%v", err)
 	}

@@ -6,14 +6,14 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tevora-clearing/tessera/internal/clients/display"
+	"github.com/tevora-clearing/tessera/internal/clients/termsform"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
 func (env *environment) printManifest(manifest *proof.Manifest) error {
 	return env.printResult(manifest, func(output io.Writer) {
 		fmt.Fprintf(output, "Network %s, manifest version %d\nAuthority key %s\nRevoked certificates: %d\nNotice period: %s\n\n",
-			manifest.Network, manifest.Version, manifest.AuthorityKey, len(manifest.RevokedClients), display.FormatPeriod(manifest.GetNoticePeriod()))
+			manifest.Network, manifest.Version, manifest.AuthorityKey, len(manifest.RevokedClients), termsform.FormatPeriod(manifest.GetNoticePeriod()))
 		var rows [][]string
 		for number, ledger := range manifest.Ledgers {
 			var addresses []string

@@ -83,7 +83,7 @@ func addFastFlag(command *cobra.Command, terms *wallet.OrderTerms) {
 // warnOfIgnoredFastFlag explains why request will wait for its issuers despite --fast.
 func (env *environment) warnOfIgnoredFastFlag(isFast bool, request *client.Request) {
 	if isFast && !request.HasFastMode() {
-		env.printProgress("Note: --fast has no effect, because the order's mode is confirmed. A fast order is created with --fast, and has one owner, one source and one issuer.")
+		env.printProgress("Note: --fast has no effect, because the order's mode is confirmed. A fast order is created with --fast, and has one owner, one source and one issuer, and no lock, freeze or indivisible lot.")
 	}
 }
 
@@ -107,6 +107,7 @@ func newIssueCommand(env *environment) *cobra.Command {
 	flags.StringVar(&issue.Kind, "kind", "", "commodity and grade, such as copper/A")
 	flags.StringVar(&issue.Quantity, "quantity", "", "mass with a unit, such as 25t or 12.5kg")
 	flags.StringVar(&issue.Warrant, "warrant", "", "warrant number; a ledger issues each one once")
+	flags.BoolVar(&issue.Indivisible, "indivisible", false, "issue a lot that cannot be split or merged, and keeps its warrant number")
 	flags.BoolVar(&issue.LiteralNumbers, "literal-numbers", false, "accept a warrant number that differs from an issued one only in non-ASCII characters")
 	flags.Func("attribute", "`name=value` that describes the warrant (repeatable)", func(text string) error {
 		name, value, found := strings.Cut(text, "=")

@@ -8,9 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +17,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/internal/common/durable"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 func newOrderCreateCommand(env *environment) *cobra.Command {
@@ -28,7 +25,8 @@ func newOrderCreateCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use: "create", Short: "Write an unsigned order, such as a swap or a redemption, to a file", Args: cobra.NoArgs,
 		Example: "  tessera order create --transfer $COPPER=bob --transfer $GOLD=alice --to-ledger 0 --output swap.json\n" +
-			"  tessera order create --redeem $COPPER --output redemption.json",
+			"  tessera order create --redeem $COPPER --output redemption.json\n" +
+			"  tessera order create --reassign $COPPER --to-owner carol --output reassignment.json",
 	}
 	addOrderTermsFlags(command, &draft.OrderTerms)
 	addFastFlag(command, &draft.OrderTerms)
@@ -42,9 +40,20 @@ func newOrderCreateCommand(env *environment) *cobra.Command {
 		return nil
 	})
 	path := command.Flags().String("output", "", "order file to create")
-	command.Flags().StringVar(&draft.Redeem, "redeem", "", "redeem the receipt with this `ID`; its owner and its issuer's operator sign")
+	command.Flags().StringVar(&draft.Redeem, "redeem", "", "redeem the receipt with this `ID`; its owner, its issuer's operator and a lock's holder sign")
+	command.Flags().StringVar(&draft.Split, "split", "", "split the receipt with this `ID`; its owner and a lock's holder sign")
+	command.Flags().StringArrayVar(&draft.Quantities, "quantity", nil, "mass of one output of --split (repeatable); the remainder is the last output")
+	addListFlag(command, &draft.Lock, "lock", "lock the receipts with these comma-separated `IDs`; their owners sign")
+	addLockFlags(command, &draft.LockTerms)
+	addListFlag(command, &draft.Unlock, "unlock", "release the receipts with these `IDs`; their locks' holders sign")
+	addListFlag(command, &draft.Freeze, "freeze", "freeze the receipts with these `IDs` under --reference; the authority signs")
+	addListFlag(command, &draft.Unfreeze, "unfreeze", "unfreeze the receipts with these `IDs`; the authority signs")
+	addListFlag(command, &draft.Reassign, "reassign", "give the frozen receipts with these `IDs` to --to-owner; the authority and their issuers' operators sign")
+	command.Flags().StringVar(&draft.ToOwner, "to-owner", "", "new owner of --reassign")
 	markFlagsRequired(command, "output")
-	command.MarkFlagsOneRequired("transfer", "redeem")
+	command.MarkFlagsOneRequired("transfer", "redeem", "split", "lock", "unlock", "freeze", "unfreeze", "reassign")
+	command.MarkFlagsRequiredTogether("split", "quantity")
+	command.MarkFlagsRequiredTogether("reassign", "to-owner")
 	command.MarkFlagsRequiredTogether("transfer", "to-ledger")
 	return env.setSessionAction(command, defaultReadTimeout, func(ctx context.Context, s *session, _ []string) error {
 		request, err := s.wallet.BuildDraft(ctx, &draft)
@@ -71,7 +80,7 @@ func newOrderShowCommand(env *environment) *cobra.Command {
 }
 
 func newOrderSignCommand(env *environment) *cobra.Command {
-	command := &cobra.Command{Use: "sign FILE", Short: "Add an owner's or operator's signature to an order file (offline)", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "sign FILE", Short: "Add the signature of an owner, a holder, an operator or the authority to an order file (offline)", Args: cobra.ExactArgs(1)}
 	keyName := command.Flags().String("key", "", "key to sign with; a sale needs it if the profile has several keys")
 	path := command.Flags().String("output", "", "file to write (default: FILE)")
 	isConfirmed := command.Flags().BoolP("yes", "y", false, "do not ask for confirmation")
@@ -167,53 +176,4 @@ func (env *environment) printOrder(manifest *proof.Manifest, request *client.Req
 			fmt.Fprintln(output, "\nAn earlier release created this order. Unless 'tessera order status' shows that it is SAVED, create it again.")
 		}
 	})
-}
-
-func describeMode(order *display.Order) string {
-	switch {
-	case order.IsEarlierRelease:
-		return order.Mode
-	case order.Mode == receipt.ModeFast.String():
-		return order.Mode + " (the destination may settle it before the issuer has checked the inputs)"
-	}
-	return order.Mode + " (it settles only once each issuer has reserved its inputs)"
-}
-
-func (d *describer) writeOrder(output io.Writer, order *display.Order) {
-	rows := [][]string{{"Order", order.OrderID.String()}, {"Reference", order.Reference}, {"Deadline", order.Deadline.Format(time.RFC3339)}}
-	ledger, inputRole := d.manifest.DescribeLedger(order.Destination), "gives"
-	if order.Items[0].Type == display.ItemTypeRedeem {
-		rows, inputRole = appendRows(rows, "Redeemed at", ledger), "redeems"
-	} else {
-		trusted := "all ledgers"
-		if !order.Trusted.IsEmpty() {
-			trusted = display.DescribeLedgers(d.manifest, order.Trusted)
-		}
-		rows = append(rows, [][]string{
-			{"Destination", ledger}, {"Issuers", display.DescribeLedgers(d.manifest, order.Issuers)}, {"Mode", describeMode(order)},
-			{"Trusted", trusted}, {"Allow tainted", strconv.FormatBool(order.AllowTainted)},
-		}...)
-	}
-	for _, signer := range order.MissingSigners {
-		name := d.describeOwner(signer)
-		if d.manifest.HasLedger(order.Destination) && signer == d.manifest.Ledgers[order.Destination].OperatorKey {
-			name = "the operator of " + ledger
-		}
-		rows = appendRows(rows, "Not signed by", name)
-	}
-	writeTable(output, nil, rows)
-	rows = nil
-	appendStates := func(item, role string, states []receipt.State) {
-		for _, state := range states {
-			rows = append(rows, []string{
-				item, d.describeOwner(state.Owner), role, state.Kind, strings.Join(d.describeBacking(state.Backing), " + "), state.ID.String(),
-			})
-		}
-	}
-	for index, item := range order.Items {
-		appendStates(fmt.Sprintf("%d %s", index+1, item.Type), inputRole, item.Inputs)
-		appendStates("", "receives", item.Outputs)
-	}
-	fmt.Fprintln(output)
-	writeTable(output, []string{"ITEM", "OWNER", "", "KIND", "BACKING", "RECEIPT"}, rows)
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -94,7 +95,11 @@ func (env *environment) setSessionAction(command *cobra.Command, defaultTimeout 
 		}
 		defer s.Close()
 		s.client.RefreshManifest(command.Context())
-		return action(command.Context(), s, arguments)
+		err = action(command.Context(), s, arguments)
+		if excluded, isExcluded := errors.AsType[*client.TermsError](err); isExcluded {
+			return s.printOutcome(command.Context(), excluded.Refusal)
+		}
+		return err
 	}
 	addTimeoutFlag(command, defaultTimeout)
 	return command

@@ -2,11 +2,13 @@ package display
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/termsform"
 	"github.com/tevora-clearing/tessera/internal/common/quote"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -100,7 +102,7 @@ func newEvent(manifest *proof.Manifest, source *client.Event) Event {
 			receipt.FormatQuantity(event.Receipts[0].Quantity), event.Receipts[0].Kind, quote.FormatText(event.Warrant.Number))
 	case kind == message.EventSettled && len(event.Inputs) > 0 && len(event.Receipts) > 0:
 		event.Adopted = details.Ledgers
-		event.Description = describeSettlement(manifest, &event)
+		event.Description = describeSettlement(manifest, &event) + describeTermsChange(details)
 	case kind == message.EventReclaimed && len(event.Inputs) > 0 && len(event.Receipts) > 0:
 		event.Dropped, event.ConfirmedBy = details.Ledgers, label.NewSet(source.Ledger)
 		event.Description = fmt.Sprintf("%s of %v, stranded by a retirement, became %v",
@@ -132,6 +134,16 @@ func newEvent(manifest *proof.Manifest, source *client.Event) Event {
 		event.Description = event.Reason
 	}
 	return event
+}
+
+// describeTermsChange describes the terms of a settlement's outputs, and says if it has cleared a lock.
+func describeTermsChange(settled *message.Event) string {
+	terms := settled.Receipts[0].State.Terms
+	phrases := termsform.NewTerms(terms).Describe(termsform.FormatAddress)
+	if !terms.HasLock() && slices.ContainsFunc(settled.Inputs, func(input message.SettledInput) bool { return input.HolderPrefix != [12]byte{} }) {
+		phrases = append(phrases, "ends a lock")
+	}
+	return strings.Join(append([]string{""}, phrases...), "; ")
 }
 
 func describeRetirement(manifest *proof.Manifest, event *Event) string {

@@ -35,6 +35,28 @@ type OrderItem struct {
 	Type    string          `json:"type"`
 	Inputs  []receipt.State `json:"inputs"`
 	Outputs []receipt.State `json:"outputs"`
+	// Change is set for a transfer that changes terms: lock, unlock, holder-transfer, freeze, unfreeze or reassign.
+	Change string `json:"change,omitempty"`
+}
+
+func describeChange(item *receipt.Item, destination label.LedgerID) string {
+	input := &item.Inputs[0]
+	isInPlace := item.Type == receipt.Transfer && item.Owner == input.Owner && input.Source == destination
+	switch rule := input.GetRule(); {
+	case item.Terms.HasLock():
+		return "lock"
+	case item.Terms.HasFreeze():
+		return "freeze"
+	case rule == receipt.RuleFreeze:
+		return "unfreeze"
+	case rule == receipt.RuleReassign:
+		return "reassign"
+	case isInPlace && rule != receipt.RuleOwner:
+		return "unlock"
+	case rule == receipt.RuleHolder:
+		return "holder-transfer"
+	}
+	return ""
 }
 
 // NewOrder returns the JSON form of request, an order or a redemption with its input states.
@@ -61,7 +83,9 @@ func NewOrder(request *client.Request) (Order, error) {
 		Issuers: issuers, ControllerUnverified: request.IsSearchUnverified, IsEarlierRelease: !header.NamesIssuers(),
 	}
 	for _, item := range request.Order.Items {
-		order.Items = append(order.Items, OrderItem{Type: item.Type.String(), Inputs: inputs[:len(item.Inputs)], Outputs: outputs[:item.OutputCount()]})
+		order.Items = append(order.Items, OrderItem{
+			Type: item.Type.String(), Inputs: inputs[:len(item.Inputs)], Outputs: outputs[:item.OutputCount()], Change: describeChange(&item, header.Destination),
+		})
 		inputs, outputs = inputs[len(item.Inputs):], outputs[item.OutputCount():]
 	}
 	return order, nil

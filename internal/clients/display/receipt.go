@@ -5,6 +5,7 @@ package display
 import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
+	"github.com/tevora-clearing/tessera/internal/clients/termsform"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -25,6 +26,7 @@ type Receipt struct {
 	Label      Label              `json:"label"`
 	TaintedBy  []int              `json:"tainted_by"`
 	DisputedBy []int              `json:"disputed_by"`
+	termsform.Terms
 	// TaintUnverified reports that TaintedBy may be incomplete, because a ledger has not reported its evidence.
 	TaintUnverified bool `json:"taint_unverified,omitempty"`
 	// ControllerUnverified reports that the search had no answer from UnavailableLedgers, one
@@ -43,7 +45,7 @@ type Receipt struct {
 	RetiredLedgers []int `json:"retired_ledgers,omitempty"`
 	// OpenOrder is the order of an OUTGOING receipt.
 	OpenOrder receipt.OrderID `json:"open_order_id,omitzero"`
-	// Warrant is set where it was looked up, for a receipt that has the ID of its issuance.
+	// Warrant is set where it was looked up, for a receipt that has the ID of its issuance. An indivisible lot always has the number.
 	Warrant *message.WarrantDetails `json:"warrant,omitempty"`
 	// OwnerAddress is Owner in the form that people read.
 	OwnerAddress *string `json:"owner_address"`
@@ -83,6 +85,10 @@ func newReceiptWithAddress(view *message.ReceiptView, ownerAddress *string) Rece
 	}
 	if view.HasState() {
 		result.Backing, result.Variant = state.Backing, listing.ComputeVariant(state)
+	}
+	result.Terms = termsform.NewTerms(state.Terms)
+	if result.Indivisible {
+		result.Warrant = &message.WarrantDetails{Number: state.Terms.Warrant}
 	}
 	if view.HasState() || state.Owner != (receipt.PublicKey{}) {
 		result.Owner, result.OwnerAddress = &state.Owner, ownerAddress

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // TaintUnverifiedNotice explains message.ReceiptView.IsTaintUnverified.
@@ -30,8 +32,24 @@ func DescribeLedgers(manifest *proof.Manifest, ledgers label.Set) string {
 	return strings.Join(names, ", ")
 }
 
-// ExplainTrust returns the sentences that say whom the holder of a live receipt must trust.
+func explainTerms(manifest *proof.Manifest, terms *receipt.Terms) (sentences []string) {
+	if terms.HasFreeze() {
+		sentences = append(sentences, fmt.Sprintf("FROZEN: nobody can sell, split or redeem this receipt. From %s on, the authority and its issuers can reassign it.",
+			terms.Freeze.Since.Add(manifest.GetNoticePeriod()).Time().Format(time.RFC3339)))
+	}
+	switch {
+	case !terms.HasLock():
+	case terms.Lock.IsExpired(receipt.NewTimestamp(time.Now())):
+		sentences = append(sentences, "The lock has expired, so the owner no longer needs the signature of its holder.")
+	default:
+		sentences = append(sentences, "LOCKED: the owner cannot sell this receipt. The lock's holder can, without the owner's signature.")
+	}
+	return sentences
+}
+
+// ExplainTrust returns the sentences that say who controls a live receipt, and whom its holder must trust.
 func ExplainTrust(manifest *proof.Manifest, view *message.ReceiptView) (sentences []string) {
+	sentences = explainTerms(manifest, view.State.Terms)
 	// The removed set is the senders' claim. Only a confirmation of this state supports it.
 	removedFormat := "Listed as endorsed away: %s. This is a claim of the ledgers in the label; the issuers have not confirmed this state."
 	if view.Confirmed {

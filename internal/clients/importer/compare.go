@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/tevora-clearing/tessera/message"
@@ -67,6 +68,7 @@ func compareWarrant(warrant *message.Warrant, issued *receipt.State, issuedAttri
 		{"kind", warrant.Kind, receipt.NormalizeKind(issued.Kind)},
 		{"quantity", receipt.FormatQuantity(warrant.Quantity), receipt.FormatQuantity(issued.Backing.Total())},
 		{"owner", warrant.Owner.Address().String(), issued.Owner.Address().String()},
+		{"indivisible", strconv.FormatBool(warrant.IsIndivisible), strconv.FormatBool(issued.Terms.IsIndivisible())},
 		{"attributes", formatAttributes(warrant.Attributes), formatAttributes(issuedAttributes)},
 	}
 	for _, field := range fields {

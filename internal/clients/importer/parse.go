@@ -48,6 +48,8 @@ type Options struct {
 	RoundDown bool
 	// LiteralNumbers accepts warrant numbers that look as if a spreadsheet had formatted them, or as if an encoding had changed them.
 	LiteralNumbers bool
+	// Indivisible makes each row a lot that cannot be split or merged.
+	Indivisible bool
 	// ResolveOwner converts a cell of the owner column.
 	ResolveOwner func(text string) (receipt.PublicKey, error)
 	// ListOwnerNames returns the names that ResolveOwner accepts.
@@ -148,7 +150,7 @@ func (p *parser) inferNumberConvention() {
 }
 
 func (p *parser) addRow(current spreadsheet.Row) (err error) {
-	var warrant message.Warrant
+	warrant := message.Warrant{IsIndivisible: p.options.Indivisible}
 	for index, cell := range current.Cells {
 		switch {
 		case len(cell) > message.MaxAttributeBytes:

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
+	"github.com/tevora-clearing/tessera/internal/clients/termsform"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -56,6 +57,9 @@ type ExposedReceipt struct {
 	Status       string            `json:"status"`
 	SlotKey      receipt.ID        `json:"slot_key,omitzero"`
 	Variant      receipt.Variant   `json:"variant"`
+	termsform.Terms
+	// Warrant is set for an indivisible lot.
+	Warrant *message.WarrantDetails `json:"warrant,omitempty"`
 }
 
 // Quantity is a sum of milligrams, which can exceed 64 bits. Its JSON form is a decimal string.

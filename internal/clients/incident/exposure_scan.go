@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
+	"github.com/tevora-clearing/tessera/internal/clients/termsform"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
@@ -45,9 +46,13 @@ func (s *exposureSource) SelectReceipt(controller label.LedgerID, view *message.
 		return nil, false
 	}
 	state := &view.State
+	var warrant *message.WarrantDetails
+	if state.Terms.IsIndivisible() {
+		warrant = &message.WarrantDetails{Number: state.Terms.Warrant}
+	}
 	return &ExposedReceipt{
 		state.ID, state.Version, classifyReceipt(view, s.ledger), state.Kind, state.Backing.Total(), state.Owner, state.Owner.Address(),
-		controller, view.Status.String(), listing.ComputeSlotKey(view), listing.ComputeVariant(state),
+		controller, view.Status.String(), listing.ComputeSlotKey(view), listing.ComputeVariant(state), termsform.NewTerms(state.Terms), warrant,
 	}, true
 }
 

@@ -16,13 +16,24 @@ import (
 const DefaultDraftDeadline = "30m"
 
 // Draft is an unsigned request that several parties sign: transfers to several
-// owners, such as a swap, or a redemption.
+// owners, such as a swap, a redemption, a split or a change of terms. It has exactly one of them.
 type Draft struct {
 	OrderTerms
 	ToLedger  LedgerName      `json:"to_ledger"`
 	Transfers []DraftTransfer `json:"transfers"`
-	// Redeem is the ID of a receipt to redeem. It excludes Transfers.
+	// Redeem is the ID of a receipt to redeem.
 	Redeem string `json:"redeem"`
+	// Split is the ID of a receipt to divide into Quantities and the remainder.
+	Split      string   `json:"split"`
+	Quantities []string `json:"quantities"`
+	// These have the IDs of receipts at one ledger. LockTerms belongs to Lock, and ToOwner to Reassign.
+	Lock     []string `json:"lock"`
+	Unlock   []string `json:"unlock"`
+	Freeze   []string `json:"freeze"`
+	Unfreeze []string `json:"unfreeze"`
+	Reassign []string `json:"reassign"`
+	LockTerms
+	ToOwner string `json:"to_owner"`
 }
 
 // DraftTransfer gives one receipt to an owner.
@@ -32,11 +43,59 @@ type DraftTransfer struct {
 	Preconditions
 }
 
-// BuildDraft reads the inputs of draft and returns its unsigned request.
-func (w *Wallet) BuildDraft(ctx context.Context, draft *Draft) (*client.Request, error) {
-	if draft.Redeem != "" {
-		return w.buildRedemptionDraft(ctx, draft)
+// BuildDraft reads the inputs of draft and returns its unsigned request. It fails with a *client.TermsError if their terms exclude it.
+func (w *Wallet) BuildDraft(ctx context.Context, draft *Draft) (request *client.Request, err error) {
+	changes := draft.listTermChanges()
+	err = draft.checkFields(len(changes))
+	switch {
+	case err != nil:
+	case draft.Redeem != "":
+		request, err = w.buildRedemptionDraft(ctx, draft)
+	case draft.Split != "":
+		request, err = (&Split{OrderTerms: draft.OrderTerms, Receipt: draft.Split, Quantities: draft.Quantities}).buildUnsigned(ctx, w, nil)
+	case len(changes) > 0:
+		request, err = w.buildSingleOrder(ctx, changes[0], nil)
+	default:
+		request, err = w.buildTransferDraft(ctx, draft)
 	}
+	if err != nil {
+		return nil, err
+	}
+	return request, request.CheckTerms(w.Client.Manifest())
+}
+
+func (d *Draft) listTermChanges() []BatchOperation {
+	selectReceipts := func(ids []string) Selection { return Selection{d.Terms, d.Preconditions, ids, d.FromLedger} }
+	return slices.DeleteFunc([]BatchOperation{
+		&Lock{selectReceipts(d.Lock), d.LockTerms, d.AllowTainted}, &Unlock{selectReceipts(d.Unlock)},
+		&Freeze{selectReceipts(d.Freeze)}, &Unfreeze{selectReceipts(d.Unfreeze)}, &Reassign{selectReceipts(d.Reassign), d.ToOwner},
+	}, func(operation BatchOperation) bool { return operation.GetSelection().Receipts == nil })
+}
+
+// checkFields rejects each field that the operation of d would ignore.
+func (d *Draft) checkFields(changeCount int) error {
+	hasOrderFields := d.Trust != nil || d.Fast || d.Confirmed
+	for _, conflict := range []struct {
+		isPresent bool
+		text      string
+	}{
+		{d.Redeem != "" && (d.Transfers != nil || d.ToLedger != "" || hasOrderFields || d.AllowTainted), "redeem excludes transfers, to_ledger, trust, fast, confirmed and allow_tainted"},
+		{changeCount > 1 || changeCount == 1 && d.Split != "" || (changeCount == 1 || d.Split != "") && (d.Redeem != "" || d.Transfers != nil),
+			"expected only one of transfers, redeem, split, lock, unlock, freeze, unfreeze and reassign"},
+		{(changeCount > 0 || d.Split != "") && d.ToLedger != "", "a split or a change of terms keeps the ledger, so it excludes to_ledger"},
+		{changeCount > 0 && hasOrderFields, "a change of terms excludes trust, fast and confirmed"},
+		{d.Split == "" && d.Quantities != nil, "quantities needs split"},
+		{d.Lock == nil && d.LockTerms != LockTerms{}, "holder, purpose and expires need lock"},
+		{d.Reassign == nil && d.ToOwner != "", "to_owner needs reassign"},
+	} {
+		if conflict.isPresent {
+			return newValueError(errors.New(conflict.text))
+		}
+	}
+	return nil
+}
+
+func (w *Wallet) buildTransferDraft(ctx context.Context, draft *Draft) (*client.Request, error) {
 	transfer := Transfer{OrderTerms: draft.OrderTerms, ToLedger: draft.ToLedger}
 	for _, item := range draft.Transfers {
 		transfer.Receipts = append(transfer.Receipts, item.Receipt)
@@ -62,12 +121,9 @@ func (w *Wallet) BuildDraft(ctx context.Context, draft *Draft) (*client.Request,
 }
 
 func (w *Wallet) buildRedemptionDraft(ctx context.Context, draft *Draft) (*client.Request, error) {
-	if draft.Transfers != nil || draft.ToLedger != "" || draft.Trust != nil || draft.Fast || draft.Confirmed || draft.AllowTainted {
-		return nil, newValueError(errors.New("redeem excludes transfers, to_ledger, trust, fast, confirmed and allow_tainted"))
-	}
 	redeem := Redeem{Preconditions: draft.Preconditions}
 	redeem.Terms, redeem.Receipt, redeem.Ledger = draft.Terms, draft.Redeem, draft.FromLedger
-	request, err := redeem.buildUnsigned(ctx, w)
+	request, err := redeem.buildUnsigned(ctx, w, nil)
 	if err != nil {
 		return nil, err
 	}

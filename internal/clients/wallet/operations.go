@@ -36,6 +36,8 @@ type Issue struct {
 	Quantity   string            `json:"quantity"`
 	Warrant    string            `json:"warrant"`
 	Attributes map[string]string `json:"attributes"`
+	// Indivisible issues a lot that cannot be split or merged. omitzero keeps the idempotency fingerprints of operations without it.
+	Indivisible bool `json:"indivisible,omitzero"`
 	// LiteralNumbers omits client.CheckWarrantNumbers, and ListedNumbers is its parameter. Neither is part of a fingerprint.
 	LiteralNumbers bool               `json:"-"`
 	ListedNumbers  client.WarrantList `json:"-"`
@@ -75,7 +77,7 @@ func (i *Issue) parseWarrant() (message.Warrant, error) {
 	if err != nil {
 		return message.Warrant{}, newValueError(err)
 	}
-	warrant := message.Warrant{Number: i.Warrant, Kind: i.Kind, Quantity: quantity}
+	warrant := message.Warrant{Number: i.Warrant, Kind: i.Kind, Quantity: quantity, IsIndivisible: i.Indivisible}
 	for _, name := range slices.Sorted(maps.Keys(i.Attributes)) {
 		warrant.Attributes = append(warrant.Attributes, message.Attribute{Name: name, Value: i.Attributes[name]})
 	}
@@ -138,6 +140,7 @@ func (t *Transfer) BuildRequest(ctx context.Context, w *Wallet) (*client.Request
 	if err != nil {
 		return nil, err
 	}
+	resolved.options.CanSign = w.newSignerCheck()
 	request, err := resolved.buildTransfers(w)
 	if err != nil {
 		return nil, err
@@ -166,6 +169,7 @@ func (m *Merge) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, e
 	if len(owners) > 1 {
 		return nil, NewInputError("the inputs have different owners: name the owner of the merged receipt")
 	}
+	resolved.options.CanSign = w.newSignerCheck()
 	request, err := w.Client.BuildMerge(resolved.states, resolved.destination, owners[0], resolved.options)
 	if err != nil {
 		return nil, err
@@ -197,6 +201,10 @@ func (s *Split) parseQuantities() (quantities []uint64, err error) {
 
 // BuildRequest implements Operation.
 func (s *Split) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
+	return w.signOrder(s.buildUnsigned(ctx, w, w.newSignerCheck()))
+}
+
+func (s *Split) buildUnsigned(ctx context.Context, w *Wallet, canSign signerCheck) (*client.Request, error) {
 	quantities, err := s.parseQuantities()
 	if err != nil {
 		return nil, err
@@ -209,10 +217,11 @@ func (s *Split) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, e
 	if err != nil {
 		return nil, err
 	}
+	options.CanSign = canSign
 	if s.ByIssuer {
-		return w.signOrder(w.Client.BuildSplitByIssuer(states[0], options))
+		return w.Client.BuildSplitByIssuer(states[0], options)
 	}
-	return w.signOrder(w.Client.BuildSplit(states[0], quantities, options))
+	return w.Client.BuildSplit(states[0], quantities, options)
 }
 
 // ReceiptTerms apply to the operations that one receipt's controller signs.
@@ -242,14 +251,14 @@ func (r *ReceiptTerms) findConfirmedInput(ctx context.Context, w *Wallet) (recei
 	return states[0], options, nil
 }
 
-// Redeem retires a receipt at its issuer. The profile needs the keys of both the
-// owner and the operator; with a Draft they sign separately.
+// Redeem retires a receipt at its issuer. The profile needs the keys of the owner,
+// the operator and a lock's holder; with a Draft they sign separately.
 type Redeem struct {
 	ReceiptTerms
 	Preconditions
 }
 
-func (r *Redeem) buildUnsigned(ctx context.Context, w *Wallet) (*client.Request, error) {
+func (r *Redeem) buildUnsigned(ctx context.Context, w *Wallet, canSign signerCheck) (*client.Request, error) {
 	state, options, err := r.findConfirmedInput(ctx, w)
 	if err != nil {
 		return nil, err
@@ -260,6 +269,7 @@ func (r *Redeem) buildUnsigned(ctx context.Context, w *Wallet) (*client.Request,
 	if err := options.CheckInputs([]receipt.State{state}); err != nil {
 		return nil, err
 	}
+	options.CanSign = canSign
 	request := w.Client.BuildRedeem(state, options)
 	if err := request.Validate(len(w.Client.Manifest().Ledgers)); err != nil {
 		return nil, NewInputError("%w", err)
@@ -269,14 +279,18 @@ func (r *Redeem) buildUnsigned(ctx context.Context, w *Wallet) (*client.Request,
 
 // BuildRequest implements Operation.
 func (r *Redeem) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
-	request, err := r.buildUnsigned(ctx, w)
+	request, err := r.buildUnsigned(ctx, w, w.newSignerCheck())
 	if err != nil {
 		return nil, err
 	}
 	err = w.signAsOwners(request, request.Input.Owner)
-	if err == nil {
-		request, err = w.signAsOperator(request)
+	if err == nil && request.HasHolder() {
+		err = w.signAsOwners(request, request.Holder)
 	}
+	if err == nil {
+		_, err = w.signAsOperator(request)
+	}
+	err = w.preferTermsError(request, err)
 	if errors.Is(err, identity.ErrKeyNotFound) {
 		err = fmt.Errorf("%w; to let the owner and the operator sign separately, use 'tessera order create --redeem %s --output FILE' or POST /v1/orders/create", err, r.Receipt)
 	}

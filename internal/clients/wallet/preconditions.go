@@ -83,6 +83,9 @@ func (w *Wallet) checkSellerIsImplied(order *receipt.Order, fieldName, flagName 
 func changesOwner(order *receipt.Order) bool {
 	for _, item := range order.Items {
 		for _, input := range item.Inputs {
+			if input.GetRule() == receipt.RuleHolder {
+				continue // The sale clears the lock, so a second one would be the owner's.
+			}
 			if item.Type != receipt.Split && item.Owner != input.Owner ||
 				slices.ContainsFunc(item.Outputs, func(output receipt.Output) bool { return output.Owner != input.Owner }) {
 				return true

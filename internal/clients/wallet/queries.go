@@ -18,15 +18,18 @@ const warrantTimeout = time.Second
 
 // LookUpWarrant returns the warrant that view was issued for. It returns nil for
 // the output of a merge or split, and if the issuer does not answer promptly: a
-// receipt stays readable while its issuer is down.
+// receipt stays readable while its issuer is down. An indivisible lot then has only the number.
 func (w *Wallet) LookUpWarrant(ctx context.Context, view *message.ReceiptView) *message.WarrantDetails {
 	ctx, cancel := context.WithTimeout(ctx, warrantTimeout)
 	defer cancel()
 	warrant, err := w.Client.GetWarrant(ctx, &view.State)
-	if err != nil {
-		return nil
+	switch {
+	case err == nil:
+		return &warrant
+	case view.State.Terms.IsIndivisible():
+		return &message.WarrantDetails{Number: view.State.Terms.Warrant}
 	}
-	return &warrant
+	return nil
 }
 
 // GetHistory returns the history of the receipt that FindReceipts selects, and that receipt. The result of
@@ -47,14 +50,21 @@ func (w *Wallet) GetHistory(ctx context.Context, ledger LedgerName, idText strin
 	return history, found[0], err
 }
 
-// listOwnOwners returns the owners in events that w can sign for.
+// listOwnOwners returns the owners and holders in events that w can sign for.
 func (w *Wallet) listOwnOwners(events []client.Event) (owners []client.Owner) {
-	findSigner, isSeen := w.newSignerIndex(), map[receipt.PublicKey]bool{}
+	findSigner, isSeen := w.newSignerIndex(), map[client.Owner]bool{}
 	for _, event := range events {
 		for _, view := range event.Details.Receipts {
-			owner := client.Owner{PublicKey: view.State.Owner, Signer: findSigner(view.State.Owner)}
-			if owner.Signer != nil && !isSeen[owner.PublicKey] {
-				owners, isSeen[owner.PublicKey] = append(owners, owner), true
+			parties := []client.Owner{{PublicKey: view.State.Owner}}
+			if view.State.Terms.HasLock() {
+				parties = append(parties, client.Owner{PublicKey: view.State.Terms.Lock.Holder, AsHolder: true})
+			}
+			for _, party := range parties {
+				if signer := findSigner(party.PublicKey); signer != nil && !isSeen[party] {
+					isSeen[party] = true
+					party.Signer = signer
+					owners = append(owners, party)
+				}
 			}
 		}
 	}
@@ -166,16 +176,24 @@ func (w *Wallet) findKnownReceipts(ctx context.Context, ledger LedgerName, searc
 // findInputs returns the current states of receipts. For a spent receipt it
 // returns the last state, so that a double spend gets a certified refusal. It sets options.IsSearchUnverified.
 func (w *Wallet) findInputs(ctx context.Context, ledger LedgerName, options *client.Options, idTexts ...string) ([]receipt.State, error) {
+	found, err := w.locateInputs(ctx, ledger, idTexts)
+	if err != nil {
+		return nil, err
+	}
+	return w.getInputStates(ctx, found, options)
+}
+
+func (w *Wallet) locateInputs(ctx context.Context, ledger LedgerName, idTexts []string) ([]client.Receipt, error) {
 	search := w.Client.LocateReceipts
 	if w.Locator != nil {
 		search = w.Locator.LocateReceipts
 	}
-	found, err := waitForOpenOrders(ctx, func(ctx context.Context) ([]client.Receipt, error) {
+	return waitForOpenOrders(ctx, func(ctx context.Context) ([]client.Receipt, error) {
 		return w.findKnownReceipts(ctx, ledger, search, idTexts...)
 	})
-	if err != nil {
-		return nil, err
-	}
+}
+
+func (w *Wallet) getInputStates(ctx context.Context, found []client.Receipt, options *client.Options) (_ []receipt.State, err error) {
 	states := make([]receipt.State, len(found))
 	for index, input := range found {
 		options.IsSearchUnverified = options.IsSearchUnverified || !input.Unavailable.IsEmpty()

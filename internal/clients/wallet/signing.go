@@ -1,11 +1,14 @@
 package wallet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/termsform"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -91,7 +94,50 @@ func (w *Wallet) signOrder(request *client.Request, err error) (*client.Request,
 	if err != nil {
 		return nil, err
 	}
-	return request, w.signAsOwners(request, request.Order.AppendOwners(nil)...)
+	for _, key := range request.Order.AppendSigners(nil) {
+		signer, err := w.FindSigner(key)
+		if err != nil {
+			return request, w.preferTermsError(request, newSigningError(w.Client.Manifest(), request, key, err))
+		}
+		request.Sign(signer)
+	}
+	return request, nil
+}
+
+func newSigningError(manifest *proof.Manifest, request *client.Request, key receipt.PublicKey, cause error) error {
+	role := termsform.DescribeRole(manifest, request.InputStates, key)
+	if role == termsform.RoleOwner || !errors.Is(cause, identity.ErrKeyNotFound) {
+		return fmt.Errorf("sign as %s: %w", role, cause)
+	}
+	return fmt.Errorf("sign as %s: %w; to let the signers sign separately, use 'tessera order create' or POST /v1/orders/create", role, cause)
+}
+
+// preferTermsError returns a *client.TermsError in place of signingError, if the missing key would not have helped.
+func (w *Wallet) preferTermsError(request *client.Request, signingError error) error {
+	if !errors.Is(signingError, identity.ErrKeyNotFound) {
+		return signingError
+	}
+	return cmp.Or(request.CheckTerms(w.Client.Manifest()), signingError)
+}
+
+// signerCheck is the type of client.Options.CanSign. It is nil for a request that is signed elsewhere.
+type signerCheck = func(receipt.PublicKey) bool
+
+// newSignerCheck returns a check that looks each key up once. It is not safe for concurrent use.
+func (w *Wallet) newSignerCheck() signerCheck {
+	var results map[receipt.PublicKey]bool
+	return func(key receipt.PublicKey) bool {
+		canSign, isKnown := results[key]
+		if !isKnown {
+			_, err := w.FindSigner(key)
+			canSign = err == nil
+			if results == nil {
+				results = map[receipt.PublicKey]bool{}
+			}
+			results[key] = canSign
+		}
+		return canSign
+	}
 }
 
 func (w *Wallet) signAsOperator(request *client.Request) (*client.Request, error) {

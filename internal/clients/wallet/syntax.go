@@ -38,6 +38,15 @@ func CheckSyntax(operation Operation) error {
 		return cmp.Or(typed.checkTerms(), typed.checkPreconditions(1))
 	case *Endorse:
 		return typed.checkTerms()
+	case *Lock:
+		_, err := typed.parseLock()
+		return cmp.Or(err, typed.checkSelection())
+	case *Freeze:
+		return cmp.Or(requireField("reference", typed.Reference), typed.checkSelection())
+	case *Reassign:
+		return cmp.Or(requireField("to_owner", typed.ToOwner), typed.checkSelection())
+	case BatchOperation:
+		return typed.GetSelection().checkSelection()
 	}
 	return fmt.Errorf("operation has type %T, which has no syntax check", operation)
 }
@@ -55,6 +64,13 @@ func (t *Terms) checkTerms() error {
 	}
 	_, err := t.parseOptions()
 	return err
+}
+
+func (s *Selection) checkSelection() error {
+	if count := len(s.Receipts); count == 0 || count > MaxBatchReceipts {
+		return NewInputError("receipts has %d values, expected 1 to %d", count, MaxBatchReceipts)
+	}
+	return cmp.Or(s.checkTerms(), s.checkPreconditions(len(s.Receipts)))
 }
 
 func (t *OrderTerms) checkOrderTerms(inputCount int) error {

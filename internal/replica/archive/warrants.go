@@ -39,6 +39,7 @@ func readIssuedWarrants(store Store, height uint64) (warrants []message.Warrant,
 			state := &event.Receipts[index].State
 			warrants = append(warrants, message.Warrant{
 				Number: details.Number, Kind: state.Kind, Quantity: state.Backing.Total(), Owner: state.Owner, Attributes: details.Attributes,
+				IsIndivisible: state.Terms.IsIndivisible(),
 			})
 		}
 	}

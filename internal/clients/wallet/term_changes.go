@@ -1,0 +1,154 @@
+package wallet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/termsform"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// Selection names the receipts whose terms an operation changes. They stay at their controllers.
+type Selection struct {
+	Terms
+	Preconditions
+	Receipts []string `json:"receipts"`
+	// FromLedger, unless empty, controls all receipts, which saves the search for them.
+	FromLedger LedgerName `json:"from_ledger"`
+}
+
+// GetSelection implements BatchOperation.
+func (s *Selection) GetSelection() *Selection { return s }
+
+// LockTerms describe a new lock.
+type LockTerms struct {
+	Holder  string `json:"holder"`
+	Purpose string `json:"purpose"`
+	// Expires is a duration from now, such as "30d". Empty means never.
+	Expires string `json:"expires"`
+}
+
+// parseLock returns the lock without its holder.
+func (t *LockTerms) parseLock() (lock receipt.Lock, err error) {
+	if t.Holder == "" {
+		return lock, newValueError(errors.New("holder is missing"))
+	}
+	lock.Purpose, err = receipt.ParseLockPurpose(t.Purpose)
+	if err != nil {
+		return lock, newValueError(err)
+	}
+	if t.Expires != "" {
+		period, err := termsform.ParsePeriod(t.Expires)
+		if err != nil {
+			return lock, newValueError(fmt.Errorf("expires: %w", err))
+		}
+		lock.ExpiresAt = receipt.NewTimestamp(time.Now()).Add(period)
+	}
+	return lock, nil
+}
+
+// Lock gives a holder the control of receipts, whose owners sign and keep the title.
+type Lock struct {
+	Selection
+	LockTerms
+	AllowTainted bool `json:"allow_tainted"`
+}
+
+// BuildRequest implements Operation.
+func (l *Lock) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
+	return w.signOrder(w.buildSingleOrder(ctx, l, w.newSignerCheck()))
+}
+
+func (l *Lock) buildOrders(w *Wallet, states []receipt.State, options client.Options) ([]*client.Request, error) {
+	lock, err := l.parseLock()
+	if err != nil {
+		return nil, err
+	}
+	lock.Holder, err = w.ParseOwner(l.Holder)
+	if err != nil {
+		return nil, fmt.Errorf("holder: %w", err)
+	}
+	options.AllowTainted = l.AllowTainted
+	return w.Client.BuildLock(states, lock, options)
+}
+
+// Unlock releases receipts to their owners. The holders sign, or the owners of expired locks.
+type Unlock struct{ Selection }
+
+// BuildRequest implements Operation.
+func (u *Unlock) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
+	return w.signOrder(w.buildSingleOrder(ctx, u, w.newSignerCheck()))
+}
+
+func (*Unlock) buildOrders(w *Wallet, states []receipt.State, options client.Options) ([]*client.Request, error) {
+	return w.Client.BuildUnlock(states, options)
+}
+
+// Freeze is the authority's hold on receipts. Its Reference is required.
+type Freeze struct{ Selection }
+
+// BuildRequest implements Operation.
+func (f *Freeze) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
+	return w.signOrder(w.buildSingleOrder(ctx, f, nil))
+}
+
+func (*Freeze) buildOrders(w *Wallet, states []receipt.State, options client.Options) ([]*client.Request, error) {
+	return w.Client.BuildFreeze(states, options)
+}
+
+// Unfreeze ends the freezes of receipts. The authority signs.
+type Unfreeze struct{ Selection }
+
+// BuildRequest implements Operation.
+func (u *Unfreeze) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
+	return w.signOrder(w.buildSingleOrder(ctx, u, nil))
+}
+
+func (*Unfreeze) buildOrders(w *Wallet, states []receipt.State, options client.Options) ([]*client.Request, error) {
+	return w.Client.BuildUnfreeze(states, options)
+}
+
+// Reassign gives frozen receipts to another owner. The authority and the operator of each issuer sign.
+type Reassign struct {
+	Selection
+	ToOwner string `json:"to_owner"`
+}
+
+// BuildRequest implements Operation.
+func (r *Reassign) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
+	return w.signOrder(w.buildSingleOrder(ctx, r, nil))
+}
+
+func (r *Reassign) buildOrders(w *Wallet, states []receipt.State, options client.Options) ([]*client.Request, error) {
+	owner, err := w.ParseOwner(r.ToOwner)
+	if err != nil {
+		return nil, err
+	}
+	return w.Client.BuildReassign(states, owner, options)
+}
+
+// OwnerFreeze freezes all that an owner holds.
+type OwnerFreeze struct {
+	Terms
+	Owner string `json:"owner"`
+}
+
+// FreezeOwner is client.Client.FreezeOwner with the profile's key of the authority.
+func (w *Wallet) FreezeOwner(ctx context.Context, freeze *OwnerFreeze) (client.OwnerFreeze, error) {
+	if err := freeze.checkTerms(); err != nil {
+		return client.OwnerFreeze{}, err
+	}
+	options, _ := freeze.parseOptions() // checkTerms has parsed them.
+	owner, err := w.parseCurrentOwner(freeze.Owner)
+	if err != nil {
+		return client.OwnerFreeze{}, err
+	}
+	authority, err := w.FindSigner(w.Client.Manifest().AuthorityKey)
+	if err != nil {
+		return client.OwnerFreeze{}, fmt.Errorf("sign as the authority: %w", err)
+	}
+	return w.Client.FreezeOwner(ctx, owner, authority, options)
+}
