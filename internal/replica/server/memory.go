@@ -2,12 +2,65 @@ package server
 
 import (
 	"math"
+	"sync"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/tevora-clearing/tessera/internal/common/heapsize"
+	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/offheap"
 )
 
-// computeReceiptMemoryBytes returns three quarters of the lower of the machine's memory and the cgroup's limit.
-func computeReceiptMemoryBytes() int64 {
+// A replica with a machine of its own gives each kind of buffer 1/bufferMemoryDivisor of the memory, within
+// these bounds. The upper ones suffice for the busiest ledger at 500,000 transfers/s. An idle replica uses none of it.
+const (
+	bufferMemoryDivisor = 32
+	maxPendingBytes     = 512 << 20
+	// The commits that await a compaction are up to two windows of 64 blocks.
+	minRecentCommitBytes, maxRecentCommitBytes = 128 << 20, 1 << 30
+	minExtraHeapBytes, maxExtraHeapBytes       = 8 << 20, 256 << 20
+	// hugeHeapFactor times the recent commits is the part of the Go heap that may use huge pages.
+	hugeHeapFactor = 4
+	// The tables are outside the Go heap, which can be so small that the collector would run every few blocks.
+	sharedCollectionInterval, dedicatedCollectionInterval = 15 * time.Second, 4 * time.Second
+)
+
+// memoryBudget divides the memory of a replica.
+type memoryBudget struct {
+	// receiptBytes is three quarters of the memory.
+	receiptBytes int64
+	// pendingBytes is replica.Options.MaxPendingBytes, and recentCommitBytes is storage.Options.RecentBytes.
+	pendingBytes      int
+	recentCommitBytes int64
+	heap              heapsize.Policy
+}
+
+func newMemoryBudget(totalBytes int64, isSharedMachine bool) memoryBudget {
+	bufferBytes, interval := totalBytes/bufferMemoryDivisor, dedicatedCollectionInterval
+	if isSharedMachine {
+		bufferBytes, interval = 0, sharedCollectionInterval
+	}
+	return memoryBudget{
+		receiptBytes:      totalBytes / 4 * 3,
+		pendingBytes:      max(int(min(bufferBytes, maxPendingBytes)), replica.DefaultOptions().MaxPendingBytes),
+		recentCommitBytes: max(min(bufferBytes, maxRecentCommitBytes), minRecentCommitBytes),
+		heap:              heapsize.Policy{Interval: interval, MaxExtraBytes: max(min(bufferBytes, maxExtraHeapBytes), minExtraHeapBytes)},
+	}
+}
+
+var configureHeapOnce sync.Once
+
+// configureHeap has an effect only for the first replica of the process.
+func (b memoryBudget) configureHeap() {
+	configureHeapOnce.Do(func() {
+		offheap.AdviseHugeHeap(int(b.recentCommitBytes) * hugeHeapFactor)
+		heapsize.ApplyPolicy(b.heap)
+	})
+}
+
+// readMemoryBytes returns the lower of the machine's memory and the cgroup's limit.
+func readMemoryBytes() int64 {
 	totalBytes := uint64(math.MaxInt64)
 	for _, getLimit := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
 		limit, err := getLimit()
@@ -15,5 +68,5 @@ func computeReceiptMemoryBytes() int64 {
 			totalBytes = min(totalBytes, limit)
 		}
 	}
-	return int64(totalBytes / 4 * 3)
+	return int64(totalBytes)
 }

@@ -24,7 +24,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
-	"github.com/tevora-clearing/tessera/internal/replica/offheap"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/sharedmachine"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
@@ -37,9 +36,6 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
-
-// hugeHeapBytes is the part of the Go heap that may use huge pages.
-const hugeHeapBytes = 512 << 20
 
 // allocationSampleBytes makes the heap profile cheap. Go's default rate costs 1% of CPU here.
 const allocationSampleBytes = 16 << 20
@@ -121,7 +117,6 @@ type server struct {
 // empty data directory never means a new ledger: the replica then recovers from
 // its peers. CreateDataDirectory creates a ledger.
 func Run(ctx context.Context, config Config, dependencies Dependencies) error {
-	offheap.AdviseHugeHeap(hugeHeapBytes)
 
 	err := runOnce(ctx, config, dependencies)
 	for restartCount := 0; restartCount < maxDamageRestarts && needsRestart(err) && ctx.Err() == nil; restartCount++ {
@@ -152,12 +147,16 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	}
 	disk := &syncMonitor{FS: dependencies.FS}
 	logger := dependencies.Logger.With("replica", self.ID.String())
+	memory := newMemoryBudget(readMemoryBytes(), config.SharedMachine)
+	memory.configureHeap()
 	var tuner *sharedmachine.Tuner
 	if config.SharedMachine {
 		tuner = sharedmachine.NewTuner()
 	}
 	// The lock precedes the listener, so that a second process reports the lock.
-	store, err := storage.Open(config.joinArchiveVolume(disk), config.buildServingOptions(ctx, genesis, logger, tuner, disk))
+	storageOptions := config.buildServingOptions(ctx, genesis, logger, tuner, disk)
+	storageOptions.RecentBytes = memory.recentCommitBytes
+	store, err := storage.Open(config.joinArchiveVolume(disk), storageOptions)
 	if err != nil {
 		return err
 	}
@@ -209,7 +208,7 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	defer clockFile.startSynchronizing()()
 	replicaConfig.ConfirmedTime = &clockFile.confirmedTime
 	replicaConfig.GetIdleCPURatio = s.tuner.GetIdleCPURatio
-	replicaConfig.Options.Detection.ReceiptMemoryBytes = computeReceiptMemoryBytes()
+	replicaConfig.Options.Detection.ReceiptMemoryBytes, replicaConfig.Options.MaxPendingBytes = memory.receiptBytes, memory.pendingBytes
 	replicaConfig.CheckStorage = newDiskSpaceMonitor(checkDiskSpace, config.DataDirectory, config.getArchiveDirectory()).pollShortage
 	replicaConfig.IsDiskCongested = func() bool { return disk.isCongested(time.Now()) }
 	_, _ = rand.Read(replicaConfig.Seed[:]) // crypto/rand.Read never returns an error.

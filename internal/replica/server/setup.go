@@ -97,14 +97,11 @@ func (c Config) StorageOptions(genesis *proof.Manifest) storage.Options {
 	}
 }
 
-// recentCommitBytes holds the blocks that await a compaction on the busiest ledger at twice the peak rate.
-const recentCommitBytes = 128 << 20
-
 // buildServingOptions adds to StorageOptions what the maintenance of a running replica needs.
 func (c Config) buildServingOptions(ctx context.Context, genesis *proof.Manifest, logger *slog.Logger, tuner *sharedmachine.Tuner, disk *syncMonitor) storage.Options {
 	options := c.StorageOptions(genesis)
 	options.Logger, options.GetArchiveFreeBytes = logger, c.measureArchiveFreeBytes
-	options.CompactionLeadPercent, options.RecentBytes = rand.IntN(100), recentCommitBytes
+	options.CompactionLeadPercent = rand.IntN(100)
 	options.Sleep = func(duration time.Duration) {
 		tuner.RecordTaskPause(duration)
 		timing.Sleep(ctx, duration)

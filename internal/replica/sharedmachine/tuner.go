@@ -2,15 +2,7 @@
 // devnet. None of it helps a replica with a machine of its own (journal/block-cost.md).
 package sharedmachine
 
-import (
-	"time"
-
-	"github.com/tevora-clearing/tessera/internal/common/heapsize"
-)
-
-// heapPolicy gives a busy replica more headroom than its live heap. The tables are outside
-// the Go heap, which can be so small that the collector would run every few blocks.
-var heapPolicy = heapsize.Policy{Interval: 15 * time.Second, MaxExtraBytes: 8 << 20}
+import "time"
 
 // Tuner adapts the whole process to its load. Only the event loop calls it.
 // A nil Tuner stands for a dedicated machine, and changes nothing.
@@ -21,7 +13,6 @@ type Tuner struct {
 
 // NewTuner returns the Tuner of this process.
 func NewTuner() *Tuner {
-	heapsize.ApplyPolicy(heapPolicy)
 	return &Tuner{threads: newThreadGovernor(), idle: idleSampler{readTimes: ReadCPUTimes}}
 }
 

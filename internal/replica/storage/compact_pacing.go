@@ -10,6 +10,8 @@ const (
 	// A batch pauses for this part of the time in which its blocks were committed. Without pauses,
 	// replicas that share a machine and commit at the same rate all take a core at once (journal/archive.md).
 	pausePercent = 60
+	// The pause of a busy ledger is shorter, so that it and the encoding take no longer than the commits did.
+	maxEncodingTimePerByte = 12 * time.Nanosecond
 	// A backlog halves the pauses, and divides them by 1 more for each backlogStepBlocks. Catching
 	// up at full speed would congest the disk again.
 	backlogStepBlocks = 1024
@@ -38,12 +40,13 @@ func (s *Store) newBatchPacer(firstHeight, endHeight uint64) *batchPacer {
 	defer s.mutex.Unlock()
 	first, last := s.findSegment(firstHeight), s.findSegment(endHeight-1)
 	blockInterval := time.Duration(last.lastTime-first.firstTime) * time.Microsecond / time.Duration(last.endHeight()-first.firstHeight)
-	pause := min(blockInterval*time.Duration(endHeight-firstHeight)/100*pausePercent, maxBatchPause)
+	sizeBytes := s.estimateLogBytes(firstHeight, endHeight) * 3 / 2 // The log compresses to about two thirds.
+	duration := blockInterval * time.Duration(endHeight-firstHeight)
+	pause := max(min(duration/100*pausePercent, duration-time.Duration(sizeBytes)*maxEncodingTimePerByte, maxBatchPause), 0)
 	backlogBlocks := compaction.GetWindowStart(s.active.endHeight()) - 1 - compaction.GetWindowEnd(endHeight-1)
 	if backlogBlocks > 0 {
 		pause /= time.Duration(2 + backlogBlocks/backlogStepBlocks)
 	}
-	sizeBytes := s.estimateLogBytes(firstHeight, endHeight) * 3 / 2 // The log compresses to about two thirds.
 	return &batchPacer{sleep: s.pauseTask, framePause: pause / time.Duration(1+sizeBytes/s.getFrameBytes()), remainingPause: pause}
 }
 

@@ -21,14 +21,14 @@ import (
 )
 
 const (
-	maxDefaultSegmentBytes = 32 << 20
+	maxDefaultSegmentBytes = 128 << 20
 	minDefaultSegmentBytes = 4 << 20
 	maxSegmentBytes        = 1 << 30
 )
 
 // Options configures a Store. The zero value keeps the whole archive.
 type Options struct {
-	// SegmentBytes is the size at which a segment is closed. Zero selects 4 to 32 MiB,
+	// SegmentBytes is the size at which a segment is closed. Zero selects 4 to 128 MiB,
 	// by the size of the log.
 	SegmentBytes int64
 	// CompactionBlocks is the number of blocks at which an archive file can end,
@@ -151,7 +151,7 @@ func lockStore(directory FS, options Options) (*Store, []string, error) {
 
 // computeSegmentBytes requires the mutex. Compaction and pruning remove whole segments,
 // so small ones keep the log short. A long log gains little from them, and each
-// rollover costs the writer a file creation and three syncs.
+// rollover costs the writer a file creation and three syncs, and copies the uncommitted blocks.
 func (s *Store) computeSegmentBytes() int64 {
 	if s.options.SegmentBytes > 0 {
 		return min(s.options.SegmentBytes, maxSegmentBytes)

@@ -23,8 +23,9 @@ const (
 	MaxFrameBytes = 64 << 20
 	// maxLocalQueueBytes and maxRemoteQueueBytes bound the unsent frames for a
 	// replica of the same ledger and of another one. Later frames are dropped.
-	maxLocalQueueBytes  = 32 << 20
-	maxRemoteQueueBytes = 8 << 20
+	// They exceed the window of blocks and that of a channel.
+	maxLocalQueueBytes  = 64 << 20
+	maxRemoteQueueBytes = 12 << 20
 	// maxPendingHandshakes bounds accepted connections that are not yet
 	// authenticated. A further one closes an earlier one.
 	maxPendingHandshakes = 1024

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
@@ -13,8 +14,11 @@ import (
 
 const (
 	// Recent blocks answer the watches that arrive just after their decision.
+	// Beyond maxRecentEventBytes, a busy ledger keeps those of minRecentTime, up to maxBusyEventBytes.
 	maxRecentBlocks     = 32
 	maxRecentEventBytes = 4 << 20
+	minRecentTime       = 500 * time.Millisecond
+	maxBusyEventBytes   = 64 << 20
 	// maxLookupBatch bounds the heights, and the searches, of one background task.
 	maxLookupBatch = 16
 )
@@ -52,7 +56,8 @@ func (l *outcomeLookups) removeEnded() {
 
 func (l *outcomeLookups) cacheBlock(events *blockdata.Events) {
 	l.recent, l.recentEventBytes = append(l.recent, events), l.recentEventBytes+cap(events.Encoded)
-	for len(l.recent) > maxRecentBlocks || l.recentEventBytes > maxRecentEventBytes {
+	for len(l.recent) > maxRecentBlocks || l.recentEventBytes > maxBusyEventBytes ||
+		l.recentEventBytes > maxRecentEventBytes && events.Certified.Header.Time.Sub(l.recent[0].Certified.Header.Time) > minRecentTime {
 		l.recentEventBytes -= cap(l.recent[0].Encoded)
 		l.recent = slices.Delete(l.recent, 0, 1)
 	}
