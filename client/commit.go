@@ -25,6 +25,9 @@ func (op *operation) storeEvent(verified *verifiedEvent) error {
 	case verified.kind != message.EventSettled:
 		return fmt.Errorf("%w: order %v has the event %v, expected Settled", ErrDishonestLedger, op.ID, verified.kind)
 	}
+	if op.hasFastMode {
+		op.DependsOn = listLabelLedgers(verified.receipts)
+	}
 	return op.checkOutputs(verified.receipts)
 }
 
@@ -139,6 +142,8 @@ func (op *operation) buildSuccessor(c *Client) *operation {
 	case !op.isOrder || !op.Issuers.IsEmpty() || c.ignoresRetirements:
 	case op.result == tracking.Retired:
 		issuers = op.headerIssuers
+	case op.result == tracking.Saved && op.DependsOn.Intersects(c.keyring.RetiredLedgers()):
+		issuers = op.headerIssuers.Intersect(c.listTrustedLedgers()) // The retirement may have undone the fast order.
 	case op.result == tracking.Saved && op.headerIssuers.IsEmpty() && !op.isFast:
 		// The header is of an earlier release, for which no issuer certifies anything.
 		issuers, settledHeight = listIssuers(op.outcome.Receipts), op.outcome.certified.Header.Height
@@ -165,6 +170,9 @@ func (op *operation) buildOutcome() (Outcome, error) {
 	case tracking.Expired:
 		return Outcome{Status: Refused, Reason: message.ReasonExpired}, nil
 	case tracking.Abandoned:
+		if !op.GetProgress().IsDestinationRetired {
+			return Outcome{Status: Refused, Reason: message.ReasonSourceFaulty}, nil
+		}
 		return Outcome{Status: Refused, Reason: message.ReasonDestinationFaulty, IsDestinationRetired: true}, nil
 	case tracking.Canceled:
 		return Outcome{Cause: op.cause}, nil
@@ -177,7 +185,7 @@ func (op *operation) buildSavedOutcome() (Outcome, error) {
 	outcome, progress := op.outcome, op.GetProgress()
 	outcome.Status = Saved
 	if op.isFast {
-		outcome.DependsOn = listLabelLedgers(outcome.Receipts)
+		outcome.DependsOn = op.DependsOn
 	}
 	outcome.registrations = slices.DeleteFunc(op.registrations, func(registration certifiedEvent) bool {
 		return !progress.Registered.Contains(registration.certified.Header.Ledger)

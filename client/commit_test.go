@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -279,6 +280,25 @@ func TestSettledOrderIsUndoneIfItsDestinationIsRetiredBeforeTheRegistration(t *t
 	f.requireSubmission(t, Pending, nil)
 	f.retireDestination()
 	f.requireSubmission(t, Refused, nil)
+}
+
+func TestIssuerDecidesAFastOrderThatDependsOnARetiredLedger(t *testing.T) {
+	for _, isFastCaller := range []bool{false, true} {
+		for _, expected := range []Status{Saved, Refused} {
+			t.Run(fmt.Sprint(isFastCaller, "/", expected), func(t *testing.T) {
+				f := newSaleFixture(t, Options{Fast: true})
+				f.request.Fast, f.answerIssuer = isFastCaller, f.certifyRegistration
+				f.settled.Receipts[0].Label.Entries = append(f.settled.Receipts[0].Label.Entries, label.New(thirdLedger).Entries...)
+				if expected == Refused {
+					f.answerIssuer = func(r reply, _ *api.Watch) { r.claimExpiry(true) }
+				}
+				f.client.adoptRetirements([][]byte{proof.NewRetirement(f.authority, f.client.Network(), thirdLedger, "test").AppendTo(nil)})
+				if outcome := f.requireSubmission(t, expected, nil); outcome.IsDestinationRetired || !outcome.DependsOn.IsEmpty() {
+					t.Errorf("outcome is %+v, expected a final one at a remaining destination", outcome)
+				}
+			})
+		}
+	}
 }
 
 func TestStoredProofReplacesAnIssuerThatCannotAnswer(t *testing.T) {

@@ -35,7 +35,7 @@ type operation struct {
 
 // orderTerms is what an operation needs of its request, which has left the CPU's cache when the outcome arrives.
 type orderTerms struct {
-	isOrder, isSearchUnverified bool
+	isOrder, hasFastMode, isSearchUnverified bool
 	// isFast means that both the order and the caller accept the destination's certificate alone.
 	isFast        bool
 	headerIssuers label.Set
@@ -68,6 +68,7 @@ func (c *Client) newOperation(ctx context.Context, request *Request, done func(O
 	}
 	header := &request.Order.Header
 	op.headerIssuers, op.isFast, op.registrations = header.Issuers, request.Fast && header.Mode == receipt.ModeFast, op.firstRegistration[:0]
+	op.hasFastMode = header.Mode == receipt.ModeFast
 	if !op.isFast && !c.ignoresRetirements {
 		op.Issuers = header.Issuers
 	}

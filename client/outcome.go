@@ -73,7 +73,7 @@ type certifiedEvent struct {
 }
 
 // IsRecorded reports whether a ledger has certified the outcome. A request that
-// expired before any ledger received it, or whose destination is retired, is Refused without a record.
+// expired before any ledger received it, or that a retirement has undone, is Refused without a record.
 func (o *Outcome) IsRecorded() bool { return o.certified != nil }
 
 // Proof returns the certified event that decided the request. It is the zero

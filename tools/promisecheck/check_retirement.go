@@ -57,11 +57,6 @@ func (c *call) getKind() string {
 	return c.Views[0].State.Kind
 }
 
-// mayStayPending is true for a fast order that a retirement can undo after a remaining ledger has settled it. See the known issues.
-func (c *call) mayStayPending(destroyed label.Set) bool {
-	return c.IsFastMode && !destroyed.IsEmpty() && !destroyed.Contains(c.Ledger) && !c.listIssuers().IsSubsetOf(destroyed.Union(label.NewSet(c.Ledger)))
-}
-
 // lotOrder has the calls about one order of a lot, in order of End.
 type lotOrder []*call
 
@@ -149,7 +144,7 @@ func (c *checker) checkLotOutcomes(order lotOrder) {
 		// Only the issuers can answer for a retired destination. An ID alone is unknown if no remaining ledger has had the order.
 		isLost := c.retired.Contains(recorded.Ledger) && (recorded.IsRedemption || recorded.listIssuers().IsSubsetOf(c.retired))
 		isUnknown := recorded.Kind == callStatus && strings.Contains(recorded.Error, "no remaining ledger") && (decided.Status != client.Saved || !isFinal)
-		if recorded.IsFinal && len(recorded.Inputs) > 0 && !isLost && !isUnknown && !recorded.IsPruned && !recorded.mayStayPending(c.destroyed) {
+		if recorded.IsFinal && len(recorded.Inputs) > 0 && !isLost && !isUnknown && !recorded.IsPruned {
 			c.require(recorded.Status != client.Pending, ruleProgress, recorded,
 				"order %v is PENDING after the retirement, and was %v: %s", recorded.OrderID, decided.Status, recorded.Error)
 		}

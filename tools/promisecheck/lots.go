@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tevora-clearing/tessera/client"
-	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -90,7 +89,7 @@ func (l *lot) readLatestState(input receipt.State) receipt.State {
 }
 
 // recordLotOutcomes asks for each outcome again, by the order's file and by its ID, as a caller that waits for the issuers.
-func (r *recorder) recordLotOutcomes(lots []*lot, destroyed label.Set) error {
+func (r *recorder) recordLotOutcomes(lots []*lot) error {
 	var group errgroup.Group
 	group.SetLimit(finalConcurrency)
 	for _, l := range lots {
@@ -104,12 +103,8 @@ func (r *recorder) recordLotOutcomes(lots []*lot, destroyed label.Set) error {
 					return err
 				}
 				signed.terms.AsksFast = false
-				timeout := finalCallTimeout
-				if signed.terms.mayStayPending(destroyed) {
-					timeout = callTimeout
-				}
-				r.submitOrder(signed, timeout)
-				r.requestStatus(drawWeightedInterface(), signed, timeout)
+				r.submitOrder(signed, finalCallTimeout)
+				r.requestStatus(drawWeightedInterface(), signed, finalCallTimeout)
 				return nil
 			})
 		}

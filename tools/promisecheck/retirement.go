@@ -48,7 +48,7 @@ func (r *recorder) recordRetirement(cluster *chaos.Cluster, dishonest []label.Le
 		return err
 	}
 	r.isFinalPhase = true
-	err = r.recordLotOutcomes(lots, destroyed)
+	err = r.recordLotOutcomes(lots)
 	r.waitForLots(destroyed)
 	for _, via := range []clientInterface{viaCLI, viaGateway} {
 		for ownerIndex := range ownerCount {

@@ -18,6 +18,8 @@ const minOutageWait = 200 * time.Millisecond
 type commitState struct {
 	mutex                           sync.Mutex
 	isSettled, isDestinationRetired bool
+	// isDependencyRetired means that a ledger in Operation.DependsOn is retired.
+	isDependencyRetired bool
 	// skipped has the ledgers that are faulty or retired.
 	skipped, registered label.Set
 	// A quorum of each of these issuers has no Registered event: in abandoned for good, and in pruned with an incomplete archive.
@@ -66,7 +68,7 @@ func (o *Operation) findResult() (result Result, isFinal bool) {
 		return Saved, true
 	case missing.Intersects(state.pruned):
 		return Pruned, true
-	case !state.isDestinationRetired || !missing.IsSubsetOf(state.abandoned):
+	case !state.isDestinationRetired && !state.isDependencyRetired || !missing.IsSubsetOf(state.abandoned):
 		return 0, false
 	case progress.Registered.IsEmpty():
 		return Abandoned, true
@@ -87,6 +89,7 @@ func (m *Machine) updateCommit(o *Operation, update func(*commitState) (result R
 	state.skipped = state.skipped.Union(m.faulty).Union(m.retired)
 	state.isDestinationRetired = state.isDestinationRetired || m.retired.Contains(o.Destination)
 	result, isFinal, cause := update(state)
+	state.isDependencyRetired = state.isDependencyRetired || m.retired.Intersects(o.DependsOn)
 	if !isFinal {
 		result, isFinal = o.findResult()
 	}

@@ -88,6 +88,7 @@ func TestOutcomeRule(t *testing.T) {
 		issuers         label.Set
 		cancelsOnOutage bool
 		settledHeight   uint64
+		dependsOn       label.Set
 		// steps must give expected with the last one, and no result before it.
 		steps    string
 		expected Result
@@ -118,12 +119,16 @@ func TestOutcomeRule(t *testing.T) {
 		{issuers: twoIssuers, steps: "A:registered A:faulty B:retired D:retired", expected: Retired},
 		{issuers: label.NewSet(destinationLedger), steps: "D:retired", expected: Retired},
 
+		{issuers: label.NewSet(2), dependsOn: label.NewSet(sourceLedger), steps: "D:settled A:abandoned B:retired S:retired", expected: Abandoned},
+		{issuers: label.NewSet(2), dependsOn: label.NewSet(sourceLedger), steps: "S:retired D:settled A:registered", expected: Saved},
+		{issuers: label.NewSet(2), steps: "S:retired D:settled A:abandoned", expected: pending},
+
 		{issuers: twoIssuers, cancelsOnOutage: true, steps: "A:down D:settled", expected: Canceled},
 
 		{issuers: twoIssuers, settledHeight: 7, steps: "A:accepted B:accepted-at-one B:accepted", expected: Saved},
 		{issuers: twoIssuers, settledHeight: 7, steps: "A:accepted D:retired", expected: Retired},
 	} {
-		script := startOrderScript(t, &Operation{Issuers: test.issuers, CancelsOnOutage: test.cancelsOnOutage, SettledHeight: test.settledHeight})
+		script := startOrderScript(t, &Operation{Issuers: test.issuers, CancelsOnOutage: test.cancelsOnOutage, SettledHeight: test.settledHeight, DependsOn: test.dependsOn})
 		for step := range strings.FieldsSeq(test.steps) {
 			if results := script.listResults(); results != nil {
 				t.Errorf("%s: results are %v before %s, expected none", test.steps, results, step)

@@ -22,6 +22,8 @@ type Operation struct {
 	ID receipt.OrderID
 	// Destination is the ledger that decides the request.
 	Destination label.LedgerID
+	// DependsOn has the ledgers in the labels of a fast order's outputs. The host sets it when it stores the Settled event.
+	DependsOn label.Set
 	// CancelsOnOutage ends a settled order with Canceled if one of its issuers is down.
 	CancelsOnOutage bool
 	// Issuers are those of the order's header. If it is empty, the destination's decision is final.

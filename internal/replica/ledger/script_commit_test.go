@@ -44,6 +44,8 @@ func (s *script) printRegistration(a *arguments) {
 		switch height, isOpen := s.nodes[id].FindRegistration(order.id); {
 		case height > 0:
 			status = "registered"
+		case s.nodes[id].NewUndoneOrderFinder()(order.id):
+			status = "undone"
 		case s.nodes[id].IsOrderAbandoned(order.id, header.Destination, header.Issuers):
 			status = "abandoned"
 		case isOpen:

@@ -17,7 +17,7 @@ var scriptsThatNeedFast = map[string][]string{
 		"id_squatting", "lies_under_require_confirmed", "moving_forgery", "probe_before_dispute", "taint", "theft",
 		"unsound_holder_validates_history", "unsound_loop_erasure", "version_overflow", "false_dispute_blocks_no_split",
 		"forgery_in_transit", "forgery_through_forger", "missed_dispute_delays_no_real_receipt", "issuer_with_false_return", "uncontradicted_issuer",
-		"missed_disputes_of_two_forgers", "retired_issuer", "retired_source", "terms_dishonest_controller",
+		"missed_disputes_of_two_forgers", "retired_issuer", "retired_source", "terms_dishonest_controller", "undone_fast_orders",
 	},
 	"a receipt must be saved while its Confirm is delayed": {
 		"manual_endorsement", "retired_destination", "silent_source", "stalled_issuer", "undecided_order", "unresponsive_issuer", "withheld_statement",

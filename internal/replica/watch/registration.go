@@ -15,6 +15,9 @@ import (
 // An issuer can register an order long after its deadline, so no time ends the watch of a registration.
 // The client cancels it when the order is refused.
 
+// undoneCheckPeriod is the number of sweeps between two checks of whether a retirement has undone a fast order. Most watches end earlier.
+const undoneCheckPeriod = 4
+
 // orderRoute is what one client says about an order. It affects only the response to that client.
 type orderRoute struct {
 	issuers       label.Set
@@ -55,7 +58,9 @@ func (s *Set) finishRegistrationSearch(w *watch, result archive.SearchResult) {
 // maybeScheduleCheck selects the few watches that can end without an event.
 func (s *Set) maybeScheduleCheck(w *watch, retired label.Set) {
 	needsCheck := func(to waiter) bool { return retired.Contains(to.destination) || to.getRoute().settledHeight > 0 }
-	if !w.isNew && !w.isSearching && (!w.isComplete || slices.ContainsFunc(w.waiters, needsCheck)) {
+	w.sweepCount++
+	mayBeUndone := !retired.IsEmpty() && w.sweepCount%undoneCheckPeriod == 0
+	if !w.isNew && !w.isSearching && (!w.isComplete || mayBeUndone || slices.ContainsFunc(w.waiters, needsCheck)) {
 		s.scheduleCheck(w)
 	}
 }
@@ -91,8 +96,14 @@ func (s *Set) startChecks() {
 	var point *eventloop.ReadPoint
 	s.loop.ReadTables(func() {
 		point = s.engine.GetReadPoint()
+		isUndone := s.ledger.NewUndoneOrderFinder()
 		for index := range checks {
-			checks[index].hasResponse = s.canEndWithoutEvent(&checks[index])
+			c := &checks[index]
+			if isUndone(c.watch.id) { // Its Settle is still parked, so no pruned block has a Registered event.
+				c.hasResponse, c.isComplete = true, true
+			} else {
+				c.hasResponse = s.canEndWithoutEvent(c)
+			}
 		}
 	}, func() {
 		point.AfterCommit(func(isCommitted bool) {

@@ -115,6 +115,15 @@ func TestPrunedRegistrationIsNotReportedAsAbandoned(t *testing.T) {
 	f.requireResponse(t, "pruned")
 }
 
+func TestUndoneFastOrderIsAbandonedAtARemainingDestination(t *testing.T) {
+	f := startRegistrationWatch(&fakeState{isOpen: true, isUndone: true, retired: label.NewSet(destinationLedger + 1)}, 0)
+	for range undoneCheckPeriod - 1 {
+		f.requireResponse(t, "")
+	}
+	f.requireResponse(t, "abandoned")
+	startRegistrationWatch(&fakeState{Store: new(prunedArchive), blockTime: 1, isOpen: true, isUndone: true}, 0).requireResponse(t, "abandoned")
+}
+
 func TestOrderOfAnEarlierReleaseNeedsTheSettlingBlock(t *testing.T) {
 	const settledHeight = 7
 	state := &fakeState{linkedHeight: settledHeight - 1}

@@ -36,6 +36,7 @@ type Ledger interface {
 	PrefetchRegistration(id *receipt.OrderID)
 	FindRegistration(id receipt.OrderID) (height uint64, isOpen bool)
 	IsOrderAbandoned(id receipt.OrderID, destination label.LedgerID, issuers label.Set) bool
+	NewUndoneOrderFinder() func(receipt.OrderID) bool
 }
 
 // Channels tells the Set which blocks of other ledgers the tables reflect.
@@ -106,6 +107,8 @@ type watch struct {
 	isSearching bool
 	// isExported is set once this ledger has exported the order to itself, so that it will certify an outcome.
 	isExported bool
+	// sweepCount counts the sweeps of a registration's watch, modulo 256.
+	sweepCount uint8
 }
 
 func (w *watch) hasEnded() bool { return len(w.waiters) == 0 }

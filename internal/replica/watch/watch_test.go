@@ -25,7 +25,7 @@ type fakeState struct {
 	isCopying      bool
 
 	registrationHeight, linkedHeight uint64
-	isOpen, isAbandoned              bool
+	isOpen, isUndone, isAbandoned    bool
 	// uncommitted is the block that the tables reflect, or nil.
 	uncommitted *eventloop.ReadPoint
 	retired     label.Set
@@ -39,6 +39,10 @@ func (s *fakeState) GetLinkedHeight(label.LedgerID) uint64 { return s.linkedHeig
 
 func (s *fakeState) FindRegistration(receipt.OrderID) (uint64, bool) {
 	return s.registrationHeight, s.isOpen
+}
+
+func (s *fakeState) NewUndoneOrderFinder() func(receipt.OrderID) bool {
+	return func(receipt.OrderID) bool { return s.isUndone }
 }
 
 func (s *fakeState) IsOrderAbandoned(_ receipt.OrderID, destination label.LedgerID, _ label.Set) bool {

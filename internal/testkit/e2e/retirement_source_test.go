@@ -5,7 +5,6 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
-	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 )
 
 // startSourceNetwork returns a receipt of alice that ledger 0 has issued and ledger 1 holds. Its ledgers accept fast orders.
@@ -43,18 +42,15 @@ func TestRepeatedOrderHasItsOutcomeAfterItsSourceIsRetired(t *testing.T) {
 
 func TestUndoneFastOrderIsRefused(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "outcome of the undone order is PENDING", func(t *testing.T) {
-		user, cluster, id := startSourceNetwork(t)
-		endPartition, err := cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Partition, Target: "0"})
-		requireNoError(t, err)
-		sale := user.runForOutcome(0, "transfer", id, "--to-ledger", "2", "--from-owner", "alice", "--to-owner", "bob", "--fast")
-		// The issuer seals the source before its resolver can fetch the Export from the destination.
-		user.requireExitCode(1, "ledger", "retire", "1", "--reason", "destroyed", "--yes", "--force", "--timeout", "5s")
-		requireNoError(t, endPartition())
-		destroyAndRetireSource(user, cluster)
-		requireContains(t, user.runCommand("holdings", "--owner", "alice"), "copper")
-		if user.tryCommand("order", "status", sale.OrderID.String(), "--timeout", "3s").exitCode == 4 {
-			t.Fatal("outcome of the undone order is PENDING, expected REFUSED")
-		}
-	})
+	user, cluster, id := startSourceNetwork(t)
+	endPartition, err := cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Partition, Target: "0"})
+	requireNoError(t, err)
+	sale := user.runForOutcome(0, "transfer", id, "--to-ledger", "2", "--from-owner", "alice", "--to-owner", "bob", "--fast")
+	// The issuer seals the source before its resolver can fetch the Export from the destination.
+	user.requireExitCode(1, "ledger", "retire", "1", "--reason", "destroyed", "--yes", "--force", "--timeout", "5s")
+	requireNoError(t, endPartition())
+	destroyAndRetireSource(user, cluster)
+	requireContains(t, user.runCommand("holdings", "--owner", "alice"), "copper")
+	user.runForOutcome(3, "order", "status", sale.OrderID.String())
+	user.runForOutcome(3, "order", "status", sale.OrderID.String(), "--fast")
 }

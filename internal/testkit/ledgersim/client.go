@@ -114,7 +114,12 @@ func (w *world) answerWatches(id label.LedgerID) {
 			case message.EventExported:
 				machine.HandleAccepted(replica, open.tag)
 			default:
-				machine.HandleEvent(replica, open.tag, open.ID, kind, func(*tracking.Operation) error { return nil })
+				machine.HandleEvent(replica, open.tag, open.ID, kind, func(*tracking.Operation) error {
+					if kind == message.EventSettled && open.order.getHeader().Mode == receipt.ModeFast {
+						open.DependsOn = open.listOutputLedgers()
+					}
+					return nil
+				})
 			}
 		}
 		return hasAnswer
@@ -129,6 +134,7 @@ func (w *world) findAnswer(id label.LedgerID, open openWatch) (kind message.Even
 	if open.isRegistration {
 		_, isOpen := w.nodes[id].FindRegistration(open.ID)
 		kinds, isOver = []message.EventKind{message.EventRegistered, 0}, !isOpen && w.nodes[id].IsOrderAbandoned(open.ID, open.Destination, open.Issuers)
+		isOver = isOver || w.nodes[id].NewUndoneOrderFinder()(open.ID)
 	} else if id == open.Destination {
 		kinds = []message.EventKind{message.EventSettled, message.EventRefused}
 		if open.order.Request.Order.Sources() == label.NewSet(id) {
@@ -166,6 +172,9 @@ func (w *world) reportOutcomes() {
 			w.outcomes.RecordRefused(ended.ID, ended.refusedBy)
 		case tracking.Abandoned:
 			w.outcomes.RecordAbandoned(ended.ID)
+			if !w.retired.Contains(ended.Destination) {
+				w.coverage["result.Undone"]++
+			}
 		case tracking.Retired:
 			if ended.isFast {
 				w.watchOrder(ended.order, false)
@@ -190,6 +199,10 @@ func (w *watcher) listDependencies() (ledgers label.Set) {
 	if !w.isFast {
 		return ledgers
 	}
+	return w.listOutputLedgers()
+}
+
+func (w *watcher) listOutputLedgers() (ledgers label.Set) {
 	ledgers.Add(w.Destination)
 	for _, event := range w.order.events[w.Destination] {
 		for index := 0; event.Kind == message.EventSettled && index < len(event.Receipts); index++ {
@@ -218,9 +231,10 @@ func (w *world) checkWatchesEnd() {
 	}
 	remaining := w.collectHealthyLedgers()
 	for _, open := range w.client.watchers {
-		isUndone := !w.retired.IsEmpty() && remaining.HasParkedFastOrder(open.ID, open.order.getHeader())
-		w.coverage.CountIf("result.PendingFast", !open.hasEnded && isUndone)
-		if !open.hasEnded && !isUndone {
+		// An issuer cannot always tell that the Settle of a forgery, or a false one, never applies.
+		mayStayParked := !w.dishonest.IsEmpty() && remaining.HasParkedFastOrder(open.ID, open.order.getHeader())
+		w.coverage.CountIf("result.PendingFast", !open.hasEnded && mayStayParked)
+		if !open.hasEnded && !mayStayParked {
 			w.requireNoError(soundness.OrdersFinish.Errorf("order %x stays PENDING with %+v", open.ID[8:12], open.GetProgress()))
 		}
 	}

@@ -20,10 +20,9 @@ func (c *Context) IsBeyondHorizon(deadline receipt.Timestamp) bool {
 	return c.Block.Time.Add(transition.DecisionHorizon) < deadline
 }
 
-// RecordRegistration lets a watch find the block's EventRegistered of orderID until its deadline. No honest destination
-// settles beyond the horizon, where each second would keep a group in memory for as long as a dishonest one chooses.
+// RecordRegistration lets a watch find the block's EventRegistered of orderID until its deadline, which must not be beyond the horizon.
 func (c *Context) RecordRegistration(orderID *receipt.OrderID) {
-	if deadline := orderID.Deadline(); c.Block.Time <= deadline && !c.IsBeyondHorizon(deadline) {
+	if c.Block.Time <= orderID.Deadline() {
 		c.keepDecision(&c.Registrations, state.TimerRegistrationGroup, state.TimerRegistration, orderID, state.Decision{State: state.DecisionCompleted})
 	}
 }

@@ -23,11 +23,16 @@ type Registry struct {
 	settlements     *table.Table // order ID -> its destination and the other issuers that keep it, until a Forget
 	totals          *table.Table // hash of a kind -> IssuerTotal
 	warrants        warrantTables
+	// earlyRegistrations maps the ID of a fast order to the height of its EventRegistered, if this issuer's clock was so
+	// far behind that no search of the archive finds the event. Like tombstones, the records stay and move to disk.
+	earlyRegistrations *table.Table
 
 	parkedSteps    *table.Table   // StepKey -> step
 	stepWaiters    state.Multimap // missing digest -> keys of the parked steps
 	pendingDigests *table.Table   // digest that a parked, undisputed step produces
 	relayedSteps   *table.Table   // StepKey of a step applied by relay -> its author
+	// fastStepProducers maps a digest to the StepKey of the parked step of a fast order that produces it.
+	fastStepProducers *table.Table
 
 	earlierTables
 	secondSpends secondSpendFilter
@@ -45,10 +50,14 @@ func DeclareRegistry(shared *state.State) *Registry {
 		totals:          store.NewBlobTable("totals", state.DigestSize),
 		warrants:        declareWarrantTables(store, limits.HotRecordBytes),
 
+		earlyRegistrations: store.NewTable("early_registrations", state.OrderIDSize, 8).SpillAbove(limits.ParkedBytes),
+
 		parkedSteps:    store.NewBlobTable("parked_steps", len(StepKey{})).SpillAbove(limits.ParkedBytes),
 		stepWaiters:    state.DeclareMultimap(store, "step_waiters", len(StepKey{}), limits.ParkedBytes),
 		pendingDigests: store.NewTable("pending_digests", state.DigestSize, 0).SpillAbove(limits.ParkedBytes),
 		relayedSteps:   store.NewTable("relayed_step_authors", len(StepKey{}), 1).SpillAbove(limits.ParkedBytes),
+
+		fastStepProducers: store.NewTable("fast_step_producers", state.DigestSize, len(StepKey{})).SpillAbove(limits.ParkedBytes),
 
 		earlierTables: declareEarlierTables(store, limits),
 	}

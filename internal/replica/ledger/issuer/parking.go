@@ -60,7 +60,13 @@ func (r *Rules) parkStep(parked *step) {
 	for _, digest := range parked.produced {
 		r.pendingDigests.Put(digest[:], nil)
 	}
+	visitProducerDigests(parked, func(digest receipt.Digest) { r.fastStepProducers.Put(digest[:], key[:]) })
 	r.maybeStartStepChecks(parked, missing)
+}
+
+func (r *Rules) deleteParkedStep(key StepKey, parked *step) {
+	r.parkedSteps.Delete(key[:])
+	visitProducerDigests(parked, func(digest receipt.Digest) { r.fastStepProducers.Delete(digest[:]) })
 }
 
 // wakeSteps queues the steps that are parked on digest.
@@ -87,13 +93,13 @@ func (r *Rules) retryReadySteps() {
 			continue
 		}
 		if r.applyStep(parked) {
-			r.parkedSteps.Delete(key[:])
+			r.deleteParkedStep(key, parked)
 			r.clearPendingDigests(parked)
 		} else if missing := r.findMissingDigest(parked); missing != nil {
 			r.stepWaiters.AppendValue(missing.digest, key[:])
 			r.maybeStartStepChecks(parked, missing)
 		} else {
-			r.parkedSteps.Delete(key[:])
+			r.deleteParkedStep(key, parked)
 			r.disputeStep(parked) // The steps that depend on it are tried again, and get their own checks.
 		}
 	}

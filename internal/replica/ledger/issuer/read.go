@@ -1,6 +1,7 @@
 package issuer
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
@@ -17,10 +18,15 @@ func (r *Registry) IsRegistered(value *receipt.State) bool {
 	return r.hasDigest(&value.ID, new(value.Digest()), new(entry))
 }
 
-// FindRegistration returns the height of the block with the EventRegistered of an order, which is kept until about
+// FindRegistration returns the height of the block with the EventRegistered of an order, which is kept at least until
 // its deadline, or 0. isOpen means that the order has reserved inputs or a parked Settle, so that one may follow.
 func (r *Registry) FindRegistration(id receipt.OrderID) (height uint64, isOpen bool) {
 	height = r.shared.Registrations.GetDecision(&id).Height
+	if height == 0 && r.earlyRegistrations.Len() > 0 {
+		if value, found := r.earlyRegistrations.Get(id[:]); found {
+			height = binary.BigEndian.Uint64(value)
+		}
+	}
 	return height, height == 0 && r.isOrderOpen(&id)
 }
 
@@ -114,6 +120,7 @@ type Counts struct {
 	RegistryEntries               int
 	Reservations, KeptSettlements int
 	ParkedSteps, RelayedSteps     int
+	EarlyRegistrations            int
 }
 
 // CountRegistryRecords returns the sizes of the tables in constant time.
@@ -122,5 +129,6 @@ func (r *Registry) CountRegistryRecords() Counts {
 		RegistryEntries: r.entries.Heads.Len() + r.digests.Len() + r.preparedSettles.Len(),
 		Reservations:    r.reservations.Len(), KeptSettlements: r.settlements.Len(),
 		ParkedSteps: r.parkedSteps.Len(), RelayedSteps: r.relayedSteps.Len(),
+		EarlyRegistrations: r.earlyRegistrations.Len(),
 	}
 }

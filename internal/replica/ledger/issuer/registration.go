@@ -1,6 +1,7 @@
 package issuer
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"slices"
 
@@ -107,7 +108,11 @@ func (r *Rules) registerOutputs(reserved *reservation, outputs []receipt.State) 
 	if reserved.destination == r.ID {
 		return true // Its EventSettled is in the same block.
 	}
-	r.RecordRegistration(&reserved.orderID)
+	if r.IsBeyondHorizon(reserved.orderID.Deadline()) {
+		r.earlyRegistrations.Put(reserved.orderID[:], binary.BigEndian.AppendUint64(r.valueBuffer[:0], r.Block.Height))
+	} else {
+		r.RecordRegistration(&reserved.orderID)
+	}
 	r.EmitEvent(&message.Event{
 		Kind: message.EventRegistered, ID: reserved.orderID, Ledger: reserved.destination, Ledgers: reserved.issuers,
 		OutputsHash: receipt.HashRegisteredOutputs(outputs, r.ID),
