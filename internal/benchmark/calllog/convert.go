@@ -11,7 +11,7 @@ func NewReceipt(view *message.ReceiptView) Receipt {
 	state := view.State.Clone()
 	converted := Receipt{
 		ID: state.ID, Status: view.Status.String(), Version: state.Version, Kind: state.Kind, Backing: state.Backing,
-		Owner: state.Owner, Controller: state.Controller, Confirmed: view.Confirmed, Removed: ListLedgers(view.Label.Removed),
+		Owner: state.Owner, Holder: state.Terms.GetValue().Lock.Holder, Controller: state.Controller, Confirmed: view.Confirmed, Removed: ListLedgers(view.Label.Removed),
 	}
 	for _, entry := range view.Label.Entries {
 		converted.Ledgers = append(converted.Ledgers, int(entry.Ledger))
@@ -57,11 +57,19 @@ func NewRequestRecord(id receipt.OrderID, request *message.Request, inputs []rec
 			inputCount, outputCount := len(item.Inputs), min(item.OutputCount(), len(outputs))
 			record.Items = append(record.Items, Item{
 				Type: item.Type.String(), Inputs: newInputs(inputs[:inputCount]), Owners: listOwners(&item), Outputs: newReceipts(outputs[:outputCount]),
+				Holder: getRequestedHolder(&item, &inputs[0]),
 			})
 			inputs, outputs = inputs[inputCount:], outputs[outputCount:]
 		}
 	}
 	return record
+}
+
+func getRequestedHolder(item *receipt.Item, input *receipt.State) receipt.PublicKey {
+	if rule := item.Inputs[0].GetRule(); rule == receipt.RuleOwner || rule == receipt.RuleHolder || rule == receipt.RuleExpiredLock {
+		return item.Terms.GetValue().Lock.Holder
+	}
+	return input.Terms.GetValue().Lock.Holder
 }
 
 func listOwners(item *receipt.Item) []receipt.PublicKey {

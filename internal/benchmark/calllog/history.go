@@ -77,8 +77,10 @@ type Item struct {
 	Type   string  `json:"type"`
 	Inputs []Input `json:"inputs"`
 	// Owners holds the requested owner of each output.
-	Owners  []receipt.PublicKey `json:"owners,omitempty"`
-	Outputs []Receipt           `json:"outputs,omitempty"`
+	Owners []receipt.PublicKey `json:"owners,omitempty"`
+	// Holder is the requested holder of the outputs' lock, or zero.
+	Holder  receipt.PublicKey `json:"holder,omitzero"`
+	Outputs []Receipt         `json:"outputs,omitempty"`
 }
 
 // Input is the state that a client asked to consume.
@@ -96,6 +98,7 @@ type Receipt struct {
 	Kind       string            `json:"kind,omitempty"`
 	Backing    receipt.Backing   `json:"backing,omitempty"`
 	Owner      receipt.PublicKey `json:"owner,omitzero"`
+	Holder     receipt.PublicKey `json:"holder,omitzero"`
 	Controller label.LedgerID    `json:"controller"`
 	Confirmed  bool              `json:"confirmed,omitempty"`
 	// Ledgers lists the label's entries, and Removed its endorsed-away ledgers.

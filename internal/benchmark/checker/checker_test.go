@@ -128,6 +128,7 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		{"saved_output_lost", checker.SingleControl, func(r namedRecords) { r["final output"].Receipts[0].Status = calllog.Unknown }},
 		{"version_gap", checker.SingleControl, func(r namedRecords) { delete(r, "refused"); delete(r, "read restored") }},
 		{"wrong_source", checker.SingleControl, func(r namedRecords) { r["transfer"].Items[0].Inputs[0].Source = 2 }},
+		{"missing_lock", checker.SingleControl, func(r namedRecords) { r["merge"].Items[0].Holder[0] = 1 }},
 		{"wrong_owner", checker.SingleControl, func(r namedRecords) { r["merge"].Items[0].Owners[0][0] = 1 }},
 		{"label_omits_source", checker.CompleteLabels, func(r namedRecords) { getOutput(r["merge"]).Ledgers = []int{0, 2, 3} }},
 		{"label_omits_ancestor", checker.CompleteLabels, func(r namedRecords) { getOutput(r["merge"]).Ledgers = []int{0, 1, 3} }},
@@ -150,6 +151,7 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		{"read_before_submission", checker.LinearizableReads, func(r namedRecords) {
 			r["read early"] = newRead(7, newView(firstID, calllog.Active, 1, 1, 0, 1))
 		}},
+		{"read_of_wrong_holder", checker.LinearizableReads, func(r namedRecords) { r["read arrived"].Receipts[0].Holder[0] = 1 }},
 		{"read_of_wrong_owner", checker.LinearizableReads, func(r namedRecords) { r["read arrived"].Receipts[0].Owner[0] = 1 }},
 		{"half_applied_merge", checker.Atomicity, func(r namedRecords) { r["merge"].Outcome = calllog.Refused; delete(r, "final output") }},
 		{"output_of_refused_merge", checker.Atomicity, func(r namedRecords) { r["merge"].Outcome = calllog.Refused; delete(r, "final input") }},

@@ -166,8 +166,10 @@ func (c *Checker) appendSavedVersion(chain *chain, next version, item *calllog.I
 			chain.id, output.Status, output.Version, output.Controller, len(chain.versions), order.destination)
 	}
 	if len(item.Inputs) > 0 && output == &item.Outputs[0] {
-		if !slices.EqualFunc(item.Outputs, item.Owners, func(saved calllog.Receipt, owner receipt.PublicKey) bool { return saved.Owner == owner }) {
-			c.reportViolation(SingleControl, order.call, "the outputs of the %s do not have the requested owners %v", item.Type, item.Owners)
+		if !slices.EqualFunc(item.Outputs, item.Owners, func(saved calllog.Receipt, owner receipt.PublicKey) bool {
+			return saved.Owner == owner && saved.Holder == item.Holder
+		}) {
+			c.reportViolation(SingleControl, order.call, "the outputs of the %s do not have the requested owners %v and lock", item.Type, item.Owners)
 		}
 		c.checkConservation(order, item)
 	}

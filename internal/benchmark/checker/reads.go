@@ -143,9 +143,9 @@ var tombstoneStatuses = map[string]string{
 
 func (c *Checker) checkLiveAnswer(version *version, read read) {
 	view, expected, truth := read.view, version.state, version.ancestry
-	if view.Owner != expected.Owner || view.Kind != expected.Kind || view.Controller != expected.Controller ||
+	if view.Owner != expected.Owner || view.Holder != expected.Holder || view.Kind != expected.Kind || view.Controller != expected.Controller ||
 		!slices.Equal(view.Backing, expected.Backing) {
-		c.reportViolation(LinearizableReads, read.call, "owner, kind, backing or controller of receipt %v differs from the state saved at %s",
+		c.reportViolation(LinearizableReads, read.call, "owner, lock, kind, backing or controller of receipt %v differs from the state saved at %s",
 			view.ID, c.formatLocation(version.order.call))
 	}
 	if view.Status == calllog.Outgoing {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/benchmark/checker"
 	"github.com/tevora-clearing/tessera/internal/benchmark/loadgen"
+	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
 	"github.com/tevora-clearing/tessera/internal/cli"
 )
 
@@ -89,8 +90,37 @@ const mixedTrace = issueLine + `{"op":"issue","receipt":1,"ledger":0,"owner":17,
 
 const mixedTraceFinalState = "3,8,2\n902,4,1\n9000000000000,6,0\n"
 
+// lockedTrace splits, sells and redeems locked receipts, and leaves one locked.
+const lockedTrace = issueLine + `{"op":"lock","receipts":[0],"holder":5}
+{"at_us":1,"op":"split","receipt":0,"outputs":[{"receipt":1,"quantity_g":1},{"receipt":2,"quantity_g":1},{"receipt":3,"quantity_g":98}]}
+{"at_us":2,"op":"transfer","receipts":[1,2],"to_ledger":1,"to_owner":21}
+{"at_us":3,"op":"redeem","receipt":3}
+{"at_us":4,"op":"lock","receipts":[1,2],"holder":6}
+{"at_us":5,"op":"transfer","receipts":[1],"to_ledger":2,"to_owner":6}
+{"at_us":6,"op":"transfer","receipts":[1],"to_ledger":0,"to_owner":7}
+{"at_us":7,"op":"read","receipt":2}
+`
+
 func TestBenchRun(t *testing.T) {
 	directory := startNetwork(t).directory
+	t.Run("locks", func(t *testing.T) {
+		network := testNetwork{t, directory}
+		var generated strings.Builder
+		if err := workload.Generate(&generated, workload.Parameters{LedgerCount: 3, ReceiptCount: 400, Rate: 100, Seconds: 1, BasketSize: 2, IsLocked: true}); err != nil {
+			t.Fatal(err)
+		}
+		for trace, lockCount := range map[string]int{lockedTrace: 1, generated.String(): 100} {
+			var report loadgen.Report
+			network.requireSuccess(&report, trace, "bench", "run", "--trace", "-", "--fast", "--probes", "--history", network.getPath("locks"))
+			if actual := report.Operations[workload.Lock].Count; int(actual) != lockCount {
+				t.Errorf("timed lock count is %d, expected %d", actual, lockCount)
+			}
+			network.requireSuccess(nil, "", "check", network.getPath("locks"))
+			if trace == lockedTrace {
+				network.assertDigest(&report, "1,7,0\n2,21,1\n")
+			}
+		}
+	})
 	t.Run("every_operation", func(t *testing.T) {
 		network := testNetwork{t, directory}
 		var report loadgen.Report

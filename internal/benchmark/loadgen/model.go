@@ -18,10 +18,12 @@ const maxKindCount = 1 << 16
 
 // owner is the key of one owner number of the trace.
 type owner struct {
-	number        int64
-	index         uint32 // in model.owners
-	publicKey     receipt.PublicKey
-	signer        signing.Signer
+	number    int64
+	index     uint32 // in model.owners
+	publicKey receipt.PublicKey
+	signer    signing.Signer
+	// lockTerms are those of a receipt that is locked to this key.
+	lockTerms     receipt.Terms
 	keyGeneration sync.Once
 }
 
@@ -30,14 +32,25 @@ func (o *owner) ensureKey() *owner {
 	o.keyGeneration.Do(func() {
 		o.signer = signature.NewSigner(identity.GenerateKey())
 		o.publicKey = o.signer.PublicKey()
+		o.lockTerms.Lock = receipt.Lock{Holder: o.publicKey, Purpose: receipt.PurposeDelivery}
 	})
 	return o
 }
 
+// getLockTerms returns nil if o is nil.
+func (o *owner) getLockTerms() *receipt.Terms {
+	if o == nil {
+		return nil
+	}
+	return &o.lockTerms
+}
+
 // expectation is what a ledger must answer about one receipt.
 type expectation struct {
-	state     receipt.State
-	owner     *owner
+	state receipt.State
+	owner *owner
+	// holder is nil unless the receipt is locked.
+	holder    *owner
 	kindIndex uint16
 	status    recordStatus
 	// consumer is the ledger that consumed the receipt, if status is recordConsumed.
@@ -107,8 +120,10 @@ type record struct {
 	lastTaskID     atomic.Uint32
 	version        uint32
 	ownerAndStatus uint32
-	kindIndex      uint16
-	controller     label.LedgerID
+	// holderNumber is 0, or 1 plus the index of the lock's holder in model.owners.
+	holderNumber uint32
+	kindIndex    uint16
+	controller   label.LedgerID
 	// peer is the issuer of a live receipt and the consumer of a consumed one.
 	peer label.LedgerID
 }
@@ -190,6 +205,10 @@ func (m *model) storeExpectation(stored *record, expected *expectation) {
 	stored.id, stored.origin, stored.visited, stored.version = state.ID, state.Origin, expected.visited, uint32(state.Version)
 	stored.kindIndex, stored.controller = expected.kindIndex, state.Controller
 	stored.ownerAndStatus = expected.owner.index<<statusBits | uint32(recordLive)
+	stored.holderNumber = 0
+	if expected.holder != nil {
+		stored.holderNumber = expected.holder.index + 1
+	}
 }
 
 // loadExpectation returns the last state of a receipt. That of a retired one has
@@ -206,12 +225,16 @@ func (m *model) loadExpectation(stored *record, buffer receipt.Backing) expectat
 		found, _ := m.backings.Load(stored)
 		backing = found.(receipt.Backing)
 	}
-	holder := m.owners.getElement(int(stored.ownerAndStatus >> statusBits))
+	var holder *owner
+	if stored.holderNumber != 0 {
+		holder = m.owners.getElement(int(stored.holderNumber - 1))
+	}
+	current := m.owners.getElement(int(stored.ownerAndStatus >> statusBits))
 	return expectation{
-		owner: holder, kindIndex: stored.kindIndex, status: stored.getStatus(), consumer: stored.peer, visited: stored.visited,
+		owner: current, holder: holder, kindIndex: stored.kindIndex, status: stored.getStatus(), consumer: stored.peer, visited: stored.visited,
 		state: receipt.State{
 			ID: stored.id, Version: uint64(stored.version), Kind: m.kinds.getElement(int(stored.kindIndex)), Backing: backing,
-			Owner: holder.publicKey, Controller: stored.controller, Origin: stored.origin,
+			Owner: current.publicKey, Controller: stored.controller, Origin: stored.origin, Terms: holder.getLockTerms(),
 		},
 	}
 }

@@ -88,11 +88,22 @@ func (w *worker) prepareTask(current *task) error {
 	w.attempts = append(w.attempts, attempt{task: current, request: request})
 	firstSigner := len(w.signers)
 	for index := range current.inputs {
-		if signer := current.inputs[index].owner.signer; !slices.Contains(w.signers[firstSigner:], signer) {
-			w.signers, w.items, w.requests = append(w.signers, signer), append(w.items, signing.Item{Digest: request.ID}), append(w.requests, request)
+		input := &current.inputs[index]
+		if input.holder != nil {
+			w.addSigner(request, input.holder.signer, firstSigner)
+		}
+		if input.holder == nil || current.operationType != workload.Transfer {
+			w.addSigner(request, input.owner.signer, firstSigner)
 		}
 	}
 	return nil
+}
+
+// addSigner adds signer unless it is among those of request, which start at firstSigner.
+func (w *worker) addSigner(request *client.Request, signer signing.Signer, firstSigner int) {
+	if !slices.Contains(w.signers[firstSigner:], signer) {
+		w.signers, w.items, w.requests = append(w.signers, signer), append(w.items, signing.Item{Digest: request.ID}), append(w.requests, request)
+	}
 }
 
 func (r *runner) loadInputs(current *task) error {
@@ -115,6 +126,15 @@ func (r *runner) loadInputs(current *task) error {
 		current.destination = current.inputs[0].state.Controller
 	case workload.Transfer:
 		r.maybeRedirectTransfer(current)
+	case workload.Lock:
+		first := &current.inputs[0]
+		if slices.ContainsFunc(current.inputs, func(input expectation) bool {
+			return input.holder != nil || input.owner != first.owner || input.state.Controller != first.state.Controller
+		}) {
+			return newTraceError(current.lineNumber, "a lock needs unlocked receipts of one owner at one ledger")
+		}
+		current.destination = first.state.Controller
+		current.newHolder.ensureKey()
 	}
 	if current.newOwner != nil {
 		current.newOwner.ensureKey()
@@ -157,6 +177,7 @@ func (r *runner) buildOperatorRequest(current *task, request *client.Request) er
 	request.Ledger, request.Deadline = current.destination, r.computeDeadline()
 	if current.operationType == workload.Redeem {
 		request.Kind, request.Input = message.RequestRedeem, current.inputs[0].state.AsInput()
+		request.Holder = current.inputs[0].state.Terms.GetValue().Lock.Holder
 	} else {
 		request.Kind, request.Warrants = message.RequestIssue, r.buildWarrants(current.issues)
 	}
@@ -170,11 +191,11 @@ func (r *runner) buildOrder(current *task, request *client.Request) (err error) 
 	order, states := &request.Order, request.InputStates
 	request.Kind, order.Header = message.RequestOrder, receipt.OrderHeader{Destination: current.destination, Deadline: r.computeDeadline()}
 	switch current.operationType {
-	case workload.Transfer:
+	case workload.Transfer, workload.Lock:
 		order.Items = codec.Resize(order.Items, len(states))
 		for index := range states {
 			inputs := append(order.Items[index].Inputs[:0], states[index].AsInput())
-			order.Items[index] = receipt.Item{Type: receipt.Transfer, Inputs: inputs, Owner: current.newOwner.publicKey}
+			order.Items[index] = receipt.Item{Type: receipt.Transfer, Inputs: inputs, Owner: current.newOwner.publicKey, Terms: current.newHolder.getLockTerms()}
 		}
 	case workload.Merge:
 		order.Items = append(order.Items, receipt.NewMerge(states, current.newOwner.publicKey))
@@ -189,13 +210,20 @@ func (r *runner) buildOrder(current *task, request *client.Request) (err error) 
 	if err != nil {
 		return err
 	}
+	hasLock := current.newHolder != nil
+	for index := range order.Items { // Only a merge has several inputs, and no lock allows it.
+		if states[index].Terms != nil {
+			order.Items[index].Authorize(states[index:], readClock())
+			hasLock = true
+		}
+	}
 	order.SetIssuers(states)
-	if r.Fast && order.AllowsFastMode() {
+	if r.Fast && !hasLock && order.AllowsFastMode() {
 		order.Header.Mode, request.Fast = receipt.ModeFast, true
 	}
 	request.ID = request.ComputeID(r.client.Network())
 	r.maybeForceSample(request)
-	if current.operationType != workload.Transfer {
+	if !current.keepsIDs() {
 		current.created, err = receipt.ApplyOrder(request.ID, order, states)
 	}
 	return err

@@ -136,7 +136,7 @@ func (r *runner) refreshInputs(current *task, index int) {
 
 // applySavedOutcome checks outcome against the expected states and updates the model.
 func (r *runner) applySavedOutcome(current *task, outcome *client.Outcome) error {
-	views, expectedCount, isTransfer := outcome.Receipts, len(current.created), current.operationType == workload.Transfer
+	views, expectedCount, isTransfer := outcome.Receipts, len(current.created), current.keepsIDs()
 	if isTransfer {
 		expectedCount = len(current.inputs)
 	}
@@ -162,8 +162,12 @@ func (r *runner) applySavedOutcome(current *task, outcome *client.Outcome) error
 		if state := &expected.state; isTransfer {
 			*state, expected.visited = current.inputs[index].state, visited.Union(current.inputs[index].visited)
 			state.Version, state.Owner, state.Controller, state.Origin = state.Version+1, expected.owner.publicKey, destination, outcome.OrderID.Origin()
+			expected.holder, state.Terms = current.newHolder, current.newHolder.getLockTerms()
 		} else {
 			*state = current.created[index]
+			if state.Terms != nil {
+				expected.holder = current.inputs[0].holder
+			}
 		}
 		if current.issues != nil {
 			expected.owner, expected.kindIndex = current.issues[index].owner, current.issues[index].kindIndex

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
@@ -56,10 +57,12 @@ func (r *runner) sendDoubleSpendProbe(saved *task) {
 	}
 	spent := &saved.inputs[0]
 	destination := label.LedgerID((int(saved.destination) + 1) % len(r.operatorKeys))
+	item := receipt.NewTransfer(&spent.state, spent.state.Owner)
+	item.Authorize([]receipt.State{spent.state}, readClock())
 	request := client.NewOrder(r.client.Network(), receipt.Order{
 		Header: receipt.OrderHeader{Destination: destination, Deadline: r.computeDeadline()},
-		Items:  []receipt.Item{receipt.NewTransfer(&spent.state, spent.state.Owner)},
+		Items:  []receipt.Item{item},
 	}, []receipt.State{spent.state.Clone()})
-	request.Sign(spent.owner.signer)
+	request.Sign(cmp.Or(spent.holder, spent.owner).signer)
 	r.submitRequest(r.client.MarkNew(request), func(client.Outcome, error) { r.finishProbe() })
 }

@@ -25,6 +25,8 @@ type task struct {
 	// The fields named first* back the slices of an operation on one receipt.
 	firstRecord [1]*record
 	newOwner    *owner
+	// newHolder is that of a lock.
+	newHolder *owner
 
 	lineNumber, inputCount int
 	isTimed                bool
@@ -109,6 +111,8 @@ func (r *runner) addReceipts(t *task, operation *workload.Operation) error {
 		return r.addIssue(t, operation)
 	case operation.Type == workload.Transfer && operation.ToOwner != workload.Absent:
 		t.newOwner = r.model.getOwner(operation.ToOwner)
+	case operation.Type == workload.Lock:
+		t.newHolder = r.model.getOwner(operation.Holder)
 	}
 	return nil
 }
@@ -124,6 +128,11 @@ func prefetchTasks(tasks []*task) {
 			stored.lastTaskID.Load()
 		}
 	}
+}
+
+// keepsIDs reports whether the outputs of t are its input receipts.
+func (t *task) keepsIDs() bool {
+	return t.operationType == workload.Transfer || t.operationType == workload.Lock
 }
 
 func (t *task) countLines() int { return max(len(t.issues), 1) }

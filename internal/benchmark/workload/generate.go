@@ -14,6 +14,7 @@ import (
 // Parameters of the standard workload.
 const (
 	ownerCount           = 10_000
+	holderNumber         = ownerCount // of every lock
 	ledgerExponent       = 1.1
 	ownerExponent        = 1.2
 	hotReceiptDivisor    = 50 // 2% of the receipts are hot
@@ -149,6 +150,12 @@ func (g *generator) writeSetup() {
 		}
 		g.hot[destination] = append(g.hot[destination], uint32(first))
 	}
+	if g.IsLocked {
+		for _, first := range slices.Concat(slices.Concat(g.cold, g.hot)...) {
+			g.selectBasket(int(first))
+			g.writeLock(Absent, int(first))
+		}
+	}
 }
 
 // writeIssues deals count receipts of one owner and kind to issuerCount distinct
@@ -176,9 +183,19 @@ func appendField(line []byte, prefix string, value int) []byte {
 
 // writeOrder writes a transfer or merge of count consecutive receipts, whose last field is lastField.
 func (g *generator) writeOrder(now int64, operationType string, first, count, destination int, lastField string, lastValue int) {
-	if g.isSkipping {
-		return
+	if !g.isSkipping {
+		_, g.err = g.output.Write(fmt.Appendf(g.startLine(now, operationType, first, count), `],"to_ledger":%d,"%s":%d}`+"\n", destination, lastField, lastValue))
 	}
+}
+
+func (g *generator) writeLock(now int64, first int) {
+	if !g.isSkipping {
+		_, g.err = g.output.Write(fmt.Appendf(g.startLine(now, Lock, first, g.BasketSize), `],"holder":%d}`+"\n", holderNumber))
+	}
+}
+
+// startLine returns a line up to the last of count consecutive receipts.
+func (g *generator) startLine(now int64, operationType string, first, count int) []byte {
 	line := append(g.output.AvailableBuffer(), '{')
 	if now != Absent {
 		line = append(appendField(line, `"at_us":`, int(now)), ',')
@@ -187,7 +204,7 @@ func (g *generator) writeOrder(now int64, operationType string, first, count, de
 	for offset := 1; offset < count; offset++ {
 		line = appendField(line, ",", first+offset)
 	}
-	_, g.err = g.output.Write(fmt.Appendf(line, `],"to_ledger":%d,"%s":%d}`+"\n", destination, lastField, lastValue))
+	return line
 }
 
 func (g *generator) writeTransfer(now int64, first, count, destination int) {
@@ -259,6 +276,9 @@ func (g *generator) writePooledTransfer(now int64) {
 	pool[destination] = append(pool[destination], number)
 	g.selectBasket(int(number))
 	g.writeTransfer(now, int(number), g.BasketSize, destination)
+	if g.IsLocked {
+		g.writeLock(now, int(number))
+	}
 }
 
 func (g *generator) writeRead(now int64) {

@@ -30,6 +30,8 @@ type Parameters struct {
 	BasketSize int
 	// IssuerCount, if above 1, makes each hot receipt a merge of that many issuers' receipts.
 	IssuerCount int
+	// IsLocked locks each basket to one holder, in the set-up and again after each of its transfers.
+	IsLocked bool
 
 	// hotBasketCount, unless zero, replaces the size of the hot set that ReceiptCount gives.
 	hotBasketCount int

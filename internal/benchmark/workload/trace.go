@@ -32,6 +32,7 @@ const (
 	Split    = "split"
 	Read     = "read"
 	Redeem   = "redeem"
+	Lock     = "lock"
 )
 
 // ErrInvalidTrace matches every error about a trace's contents.
@@ -57,6 +58,7 @@ type Operation struct {
 	QuantityGrams  uint64        `json:"quantity_g"`
 	ToLedger       int           `json:"to_ledger"`
 	ToOwner        int64         `json:"to_owner"`
+	Holder         int64         `json:"holder"`
 	Output         int64         `json:"output"`
 	Outputs        []SplitOutput `json:"outputs"`
 	LineNumber     int           `json:"-"`
@@ -70,7 +72,7 @@ func (o *Operation) AppendInputs(numbers []int64) []int64 {
 	switch o.Type {
 	case Issue:
 		return numbers
-	case Transfer, Merge:
+	case Transfer, Merge, Lock:
 		return append(numbers, o.Receipts...)
 	}
 	return append(numbers, o.Receipt)
@@ -132,9 +134,13 @@ func (o *Operation) validateFields() error {
 				return err
 			}
 		}
+	case Lock:
+		if count := len(o.Receipts); o.Holder < 0 || count == 0 || count > receipt.MaxInputs {
+			return fmt.Errorf("lock needs holder and 1 to %d receipts", receipt.MaxInputs)
+		}
 	case Read, Redeem:
 	default:
-		return fmt.Errorf("op is %q, expected issue, transfer, merge, split, read or redeem", o.Type)
+		return fmt.Errorf("op is %q, expected issue, transfer, merge, split, lock, read or redeem", o.Type)
 	}
 	return nil
 }
@@ -169,7 +175,7 @@ func (r *Reader) ReadOperation(operation *Operation) error {
 		}
 		*operation = Operation{
 			AtMicroseconds: Absent, Receipt: Absent, Ledger: Absent, Owner: Absent,
-			ToLedger: Absent, ToOwner: Absent, Output: Absent, LineNumber: r.lineNumber,
+			ToLedger: Absent, ToOwner: Absent, Holder: Absent, Output: Absent, LineNumber: r.lineNumber,
 		}
 		err := json.Unmarshal(line, operation)
 		if err == nil {
