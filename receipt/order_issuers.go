@@ -18,8 +18,8 @@ const (
 	issuersFlag = 0x80
 	// singleTransferFlag distinguishes the routing key of a single transfer from 0, which all other orders have.
 	singleTransferFlag = 0x80
-	// routingKeyOffset locates the routing key in an order ID.
-	routingKeyOffset = 8
+	// RoutingKeyOffset locates the routing key in an order ID.
+	RoutingKeyOffset = 8
 )
 
 // NamesIssuers is false for a header that an earlier release has signed, and before SetIssuers.
@@ -75,12 +75,16 @@ func (o *Order) computeRoutingKey() byte {
 	return singleTransferFlag | o.Items[0].Inputs[0].ID[0]
 }
 
+// HasRoutingKey is true for the ID of a single transfer, whose routing key has the low bits of its receipt ID's
+// first byte. It is false for every other order that names its issuers, and arbitrary for other IDs.
+func (id *OrderID) HasRoutingKey() bool { return id[RoutingKeyOffset]&singleTransferFlag != 0 }
+
 // NewOrderID combines the deadline and the routing key of h with hash. With that key, a message
 // that has only the ID of a single transfer still selects the partition of its receipt.
 func (h *OrderHeader) NewOrderID(hash [32]byte) OrderID {
 	id := NewOrderID(h.Deadline, hash)
 	if h.NamesIssuers() {
-		id[routingKeyOffset] = h.routingKey
+		id[RoutingKeyOffset] = h.routingKey
 	}
 	return id
 }

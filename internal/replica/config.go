@@ -67,9 +67,10 @@ type Options struct {
 	// MaxPendingBytes bounds the memory charged to unanswered client entries and
 	// forwarded requests. Past it, they get a retryable error.
 	MaxPendingBytes int
-	// TombstoneMemoryBytes and ParkedStepMemoryBytes are those of ledger.Config.
+	// TombstoneMemoryBytes, ParkedStepMemoryBytes and MinParallelInputs are those of ledger.Config.
 	TombstoneMemoryBytes  int
 	ParkedStepMemoryBytes int
+	MinParallelInputs     int
 }
 
 // DefaultOptions returns the production settings.

@@ -4,32 +4,78 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/block"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
+// batchStart is the index of the blockMessage that precedes the messages of a batch.
+const batchStart = -1
+
+// blockMessage locates a message in a block's batches.
+type blockMessage struct {
+	batch *PreparedBatch
+	index int
+	// channelClock is the highest send time of the block's batches from its sender so far.
+	channelClock receipt.Timestamp
+}
+
+// messageList is the inputList of a block's batches.
+type messageList []blockMessage
+
 func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
-	l.context.BeginPhase()
-	var next messagePosition
+	var clocks [label.MaxLedgers]receipt.Timestamp
 	for batchIndex := range batches {
 		batch := &batches[batchIndex]
-		if l.context.Retired.Contains(batch.Sender) {
-			continue
+		clocks[batch.Sender] = max(clocks[batch.Sender], batch.SendTime)
+		for index := batchStart; index < len(batch.Encoded); index++ {
+			l.messages = append(l.messages, blockMessage{batch, index, clocks[batch.Sender]})
 		}
-		l.context.AdvanceChannelClock(batch.Sender, batch.SendTime)
-		byteCount := 0
-		for _, encoded := range batch.Encoded {
-			byteCount += len(encoded)
-		}
-		l.context.MaybeChargeFaultyBytes(batch.Sender, byteCount)
-		for index := range batch.Encoded {
-			if messageCount%prefetchWindow == 0 {
-				next = l.prefetchMessages(batches, next)
-			}
-			messageCount++
-			l.applyMessage(batch, index)
-			l.drainLocalWork()
-		}
+		messageCount += len(batch.Encoded)
 	}
+	l.applyInputs(&l.messages)
+	clear(l.messages)
+	l.messages = l.messages[:0]
 	return messageCount
+}
+
+func (m *messageList) countInputs() int { return len(*m) }
+
+func (m *messageList) classifyInput(index int32) (orderID *receipt.OrderID, isBarrier bool) {
+	input := &(*m)[index]
+	if input.index == batchStart {
+		return nil, false
+	}
+	summary := input.batch.getSummary(input.index)
+	if summary.isMalformed {
+		return nil, false
+	}
+	switch summary.kind {
+	case message.KindExport, message.KindConfirmExport, message.KindDecline, message.KindSettle, message.KindSettleNotice,
+		message.KindReturn, message.KindRestore, message.KindConfirm:
+		return &summary.orderID, false
+	case message.KindTick, message.KindProbe, message.KindProbeReply, message.KindForget:
+		return nil, false // Each says only that earlier messages are applied.
+	default:
+		return nil, true
+	}
+}
+
+func (m *messageList) applyInput(l *Ledger, index int32) {
+	input := &(*m)[index]
+	batch := input.batch
+	if l.context.Retired.Contains(batch.Sender) {
+		return
+	}
+	l.context.AdvanceChannelClock(batch.Sender, input.channelClock)
+	if input.index != batchStart {
+		l.applyMessage(batch, input.index)
+		l.drainLocalWork()
+		return
+	}
+	byteCount := 0
+	for _, encoded := range batch.Encoded {
+		byteCount += len(encoded)
+	}
+	l.context.MaybeChargeFaultyBytes(batch.Sender, byteCount)
 }
 
 func (l *Ledger) applyMessage(batch *PreparedBatch, index int) {

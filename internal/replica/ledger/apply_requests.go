@@ -5,26 +5,41 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
+// requestList is the inputList of a block's requests.
+type requestList []PreparedRequest
+
 func (l *Ledger) applyRequests(requests []PreparedRequest) {
-	l.context.BeginPhase()
-	l.budgetedRequestCount = 0
-	for index := range requests {
-		if index%prefetchWindow == 0 {
-			l.prefetchRequests(requests[index:min(index+prefetchWindow, len(requests))])
-		}
-		if !l.context.IsOverBudget() {
-			l.budgetedRequestCount++
-		} else if isDeferrable(requests[index]) {
-			continue
-		}
-		l.applyRequest(&requests[index])
+	l.requests, l.deferredRequests = requests, l.deferredRequests[:0]
+	l.applyInputs(&l.requests)
+	l.requests = nil
+}
+
+func (r *requestList) countInputs() int { return len(*r) }
+
+func (r *requestList) classifyInput(index int32) (orderID *receipt.OrderID, isBarrier bool) {
+	switch request := &(*r)[index]; request.body.Kind {
+	case message.RequestOrder:
+		return &request.ID, false
+	case message.RequestRead, message.RequestIssue, message.RequestRedeem:
+		return nil, false
+	default:
+		return nil, true
+	}
+}
+
+func (r *requestList) applyInput(l *Ledger, index int32) {
+	if request := &(*r)[index]; l.context.IsOverBudget() && isDeferrable(request) {
+		l.deferredRequests = append(l.deferredRequests, index)
+	} else {
+		l.applyRequest(request)
 	}
 }
 
 // isDeferrable is true for the requests whose events can far exceed their size, and for those that may depend on an earlier one of them.
-func isDeferrable(request PreparedRequest) bool {
+func isDeferrable(request *PreparedRequest) bool {
 	switch request.body.Kind {
 	case message.RequestOrder, message.RequestRead, message.RequestEndorse, message.RequestRedeem, message.RequestReclaim:
 		return true
@@ -35,10 +50,16 @@ func isDeferrable(request PreparedRequest) bool {
 
 // ListExecutedRequests returns requests, which are those of the last executed block, without the ones that it left for a later block.
 func (l *Ledger) ListExecutedRequests(requests []PreparedRequest) []PreparedRequest {
-	if l.budgetedRequestCount >= len(requests) {
+	if len(l.deferredRequests) == 0 {
 		return requests
 	}
-	return slices.Concat(requests[:l.budgetedRequestCount], slices.DeleteFunc(slices.Clone(requests[l.budgetedRequestCount:]), isDeferrable))
+	var executed []PreparedRequest
+	for index := range requests {
+		if _, isDeferred := slices.BinarySearch(l.deferredRequests, int32(index)); !isDeferred {
+			executed = append(executed, requests[index])
+		}
+	}
+	return executed
 }
 
 func (l *Ledger) applyRequest(request *PreparedRequest) {

@@ -23,15 +23,12 @@ import (
 var (
 	benchmarkReceiptCount = flag.Int("receipts", 1_000_000, "number of receipts of BenchmarkWorkload, at least 1000000")
 	benchmarkLedgerCount  = flag.Int("ledgers", 40, "number of ledgers of BenchmarkWorkload")
+	benchmarkRoundSize    = flag.Int("round-size", 3500, "transfers of BenchmarkWorkload per 50 ms of ledger time, at most 1/250 of its receipts")
 	isBenchmarkFast       = flag.Bool("fast", false, "run BenchmarkWorkload with fast orders and without require_confirmed")
 )
 
-const (
-	// benchmarkRoundSize makes 70,000 transfers per second of ledger time.
-	benchmarkRoundSize = 3500
-	// evictionBytes exceeds a core's private caches.
-	evictionBytes = 2 << 20
-)
+// evictionBytes exceeds a core's private caches.
+const evictionBytes = 2 << 20
 
 // bufferedOutput copies a block's effects into reused buffers, as a replica does.
 type bufferedOutput struct {
@@ -47,9 +44,11 @@ func (o *bufferedOutput) SendMessage(to label.LedgerID, encoded []byte, _ bool) 
 func (o *bufferedOutput) EmitEvent(encoded []byte) { o.data = append(o.data, encoded...) }
 func (o *bufferedOutput) AddIndexKey(key uint64)   { o.indexKeys = append(o.indexKeys, key) }
 
-func readThreadTime(b *testing.B) time.Duration {
+func readThreadTime(b *testing.B) time.Duration { return readClock(b, unix.CLOCK_THREAD_CPUTIME_ID) }
+
+func readClock(b *testing.B, clockID int32) time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now); err != nil {
+	if err := unix.ClockGettime(clockID, &now); err != nil {
 		b.Fatal(err)
 	}
 	return time.Duration(now.Nano())
@@ -73,19 +72,19 @@ func classifyMessage(b *testing.B, encoded []byte) string {
 // The figures of a basket count it as one transfer, and those of a merge include one.
 // Those of a cycle are for a merge, its three transfers and its split.
 func BenchmarkWorkload(b *testing.B) {
-	b.Run("standard", func(b *testing.B) { runWorkloadBenchmark(b, standardMix, benchmarkRoundSize) })
-	b.Run("transfers", func(b *testing.B) { runWorkloadBenchmark(b, workloadMix{transferItemCount: 1}, benchmarkRoundSize) })
+	b.Run("standard", func(b *testing.B) { runWorkloadBenchmark(b, standardMix, *benchmarkRoundSize) })
+	b.Run("transfers", func(b *testing.B) { runWorkloadBenchmark(b, workloadMix{transferItemCount: 1}, *benchmarkRoundSize) })
 	for _, itemCount := range []int{10, 100, 500} {
 		mix := workloadMix{transferItemCount: itemCount}
-		b.Run(fmt.Sprint("baskets_of_", itemCount), func(b *testing.B) { runWorkloadBenchmark(b, mix, benchmarkRoundSize/itemCount) })
+		b.Run(fmt.Sprint("baskets_of_", itemCount), func(b *testing.B) { runWorkloadBenchmark(b, mix, *benchmarkRoundSize/itemCount) })
 	}
 	for _, inputCount := range []int{10, 20, 40} {
 		mix := workloadMix{transferItemCount: 1, mergePeriod: 1, mergeInputCount: inputCount}
-		b.Run(fmt.Sprint("merges_of_", inputCount), func(b *testing.B) { runWorkloadBenchmark(b, mix, benchmarkRoundSize/5/inputCount) })
+		b.Run(fmt.Sprint("merges_of_", inputCount), func(b *testing.B) { runWorkloadBenchmark(b, mix, *benchmarkRoundSize/5/inputCount) })
 	}
 	for _, inputCount := range []int{2, 5, 10, 16} {
 		mix := workloadMix{mergePeriod: 1, mergeInputCount: inputCount, hasStandardCycle: true}
-		b.Run(fmt.Sprint("cycles_of_", inputCount), func(b *testing.B) { runWorkloadBenchmark(b, mix, benchmarkRoundSize/standardMix.mergePeriod) })
+		b.Run(fmt.Sprint("cycles_of_", inputCount), func(b *testing.B) { runWorkloadBenchmark(b, mix, *benchmarkRoundSize/standardMix.mergePeriod) })
 	}
 }
 
@@ -102,6 +101,7 @@ func runWorkloadBenchmark(b *testing.B, mix workloadMix, roundSize int) {
 	var output bufferedOutput
 	var totalTime, busiestTime, prepareTime time.Duration
 	var evictionBuffer []byte
+	comparison := newThreadComparison(b)
 	w.runBlock = func(id label.LedgerID, execute func(ledger.Output) [32]byte) {
 		output = bufferedOutput{output.data[:0], output.messages[:0], output.indexKeys[:0]}
 		for offset := 0; offset < len(evictionBuffer); offset += 64 {
@@ -112,7 +112,7 @@ func runWorkloadBenchmark(b *testing.B, mix workloadMix, roundSize int) {
 			labels = pprof.Labels("ledger", fmt.Sprint("L", id))
 		}
 		start := readThreadTime(b)
-		pprof.Do(b.Context(), labels, func(context.Context) { execute(&output) })
+		pprof.Do(b.Context(), labels, func(context.Context) { comparison.measureBlock(w, id, func() { execute(&output) }) })
 		elapsed := readThreadTime(b) - start
 		totalTime += elapsed
 		if id == 0 {
@@ -139,10 +139,12 @@ func runWorkloadBenchmark(b *testing.B, mix workloadMix, roundSize int) {
 	totalTime, busiestTime, prepareTime, evictionBuffer = 0, 0, 0, make([]byte, evictionBytes)
 	outputBytes, messageCount, indexKeyCount, w.requestBytes = 0, 0, 0, 0
 	clear(bytesByKind)
+	clear(comparison.totals)
 	for b.Loop() {
 		w.runRound(roundSize)
 	}
 	b.ReportMetric(0, "ns/op")
+	comparison.reportMetrics()
 	b.ReportMetric(float64(totalTime)/float64(b.N*roundSize), "ns/transfer")
 	b.ReportMetric(float64(busiestTime)/float64(b.N*roundSize), "busiest-ns/transfer")
 	b.ReportMetric(float64(prepareTime)/float64(b.N*roundSize), "prepare-ns/transfer")

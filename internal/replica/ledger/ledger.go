@@ -23,7 +23,7 @@ import (
 	"github.com/tevora-clearing/tessera/signing"
 )
 
-// Config identifies a ledger. Except for Keyring, it must be equal on all the
+// Config identifies a ledger. Except for Keyring and RunParallel, it must be equal on all the
 // ledger's replicas, at every start.
 type Config struct {
 	ID label.LedgerID
@@ -41,6 +41,10 @@ type Config struct {
 	ParkedStepMemoryBytes int
 	// PhaseWorkBytes is the budget of each phase of a block. 0 selects the one of the rules, which every replica uses.
 	PhaseWorkBytes int
+	// MinParallelInputs is the number of successive inputs of single transfers from which partitions execute them. 0 selects that of the rules.
+	MinParallelInputs int
+	// RunParallel calls work for each index below count, possibly concurrently, and waits. No result depends on it. nil uses one thread.
+	RunParallel func(count int, work func(index int))
 }
 
 type (
@@ -59,14 +63,20 @@ type Ledger struct {
 	*issuer.Registry
 	*faults.Records
 
+	config      Config
 	context     *block.Context
 	source      *source.Rules
 	destination *destination.Rules
 	issuer      *issuer.Rules
 	faults      *faults.Rules
 
-	// budgetedRequestCount is the number of the block's requests that started within its budget.
-	budgetedRequestCount int
+	scheduler
+
+	// messages and requests are the inputs of the current block.
+	messages messageList
+	requests requestList
+	// deferredRequests has the ascending indexes of the requests that the last block has left for a later one.
+	deferredRequests []int32
 	// issuerQuotaBytes is the state of ListOversizedIssuers, in which 0 is unknown. It is not replicated.
 	issuerQuotaBytes [label.MaxLedgers]int64
 	// received is the message that is being handled.
@@ -75,12 +85,16 @@ type Ledger struct {
 
 // New declares the ledger's tables in store and returns the ledger.
 func New(config Config, store *table.Store, verifier signing.Verifier) *Ledger {
+	config.MinParallelInputs = cmp.Or(config.MinParallelInputs, defaultMinParallelInputs)
+	if config.RunParallel == nil {
+		config.RunParallel = runSerially
+	}
 	shared := state.New(config.ID, config.Genesis, state.NewLimits(config.TombstoneMemoryBytes, config.ParkedStepMemoryBytes), store)
 	l := &Ledger{
 		preparer: preparer{config.ID, config.Genesis, config.Keyring, config.VerifyAuditor, verifier},
 		View:     state.NewView(shared), Exports: source.NewExports(shared), Orders: destination.DeclareOrders(shared),
 		Registry: issuer.DeclareRegistry(shared), Records: faults.DeclareRecords(shared),
-		context: &block.Context{State: shared, PhaseWorkBytes: cmp.Or(config.PhaseWorkBytes, block.DefaultPhaseWorkBytes)},
+		config: config, context: &block.Context{State: shared, PhaseWorkBytes: cmp.Or(config.PhaseWorkBytes, block.DefaultPhaseWorkBytes)},
 	}
 	held := block.DeclareHeldStatements(shared)
 	l.faults = faults.NewRules(l.context, l.Records, verifier)

@@ -15,6 +15,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
+	"github.com/tevora-clearing/tessera/internal/testkit/threads"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -70,6 +71,7 @@ func (o *blockOutput) AddIndexKey(key uint64)   { o.indexKeys = append(o.indexKe
 
 type node struct {
 	*ledger.Ledger
+	*threads.Runner
 	// earlier executes the blocks before and including the upgrade block, if a test has lowered rulesVersion.
 	earlier      *legacy.Ledger
 	store        *table.Store
@@ -84,20 +86,16 @@ type node struct {
 }
 
 func newNode(id label.LedgerID, genesis *proof.Manifest, memoryBytes, phaseWorkBytes int, options table.Options) *node {
-	store := table.NewStore(options)
+	store, runner := table.NewStore(options), new(threads.Runner)
 	created := ledger.New(ledger.Config{
 		ID: id, Genesis: genesis, Keyring: proof.NewKeyring(genesis, symbolic.Verifier{}),
-		TombstoneMemoryBytes: memoryBytes, ParkedStepMemoryBytes: memoryBytes, PhaseWorkBytes: phaseWorkBytes,
+		TombstoneMemoryBytes: memoryBytes, ParkedStepMemoryBytes: memoryBytes, PhaseWorkBytes: phaseWorkBytes, RunParallel: runner.RunParallel,
 	}, store, symbolic.Verifier{})
 	earlier := legacy.New(legacy.Config{
 		ID: id, Genesis: genesis, TombstoneMemoryBytes: memoryBytes, ParkedStepMemoryBytes: memoryBytes,
-		RunParallel: func(count int, work func(int)) {
-			for index := range count {
-				work(index)
-			}
-		},
+		RunParallel: runner.RunParallel,
 	}, store, symbolic.Verifier{})
-	return &node{Ledger: created, earlier: earlier, store: store, rulesVersion: ledger.LatestRulesVersion}
+	return &node{Ledger: created, Runner: runner, earlier: earlier, store: store, rulesVersion: ledger.LatestRulesVersion}
 }
 
 func (n *node) runsEarlierRules() bool { return n.rulesVersion < ledger.LatestRulesVersion }
@@ -179,6 +177,13 @@ func (n *network) replaceNode(id label.LedgerID, memoryBytes, phaseWorkBytes int
 	n.t.Cleanup(n.nodes[id].store.Close)
 }
 
+// usePartitions makes the partitions execute even the smallest blocks.
+func (n *network) usePartitions() {
+	for _, target := range n.nodes {
+		target.SetMinParallelInputs(1)
+	}
+}
+
 // disableSoundnessChecks is for a test whose duration they would dominate.
 func (n *network) disableSoundnessChecks() { clear(n.honest) }
 
@@ -202,12 +207,14 @@ func (n *network) executeBlock(id label.LedgerID, requests []ledger.PreparedRequ
 		n.requireNoError(err)
 		return output
 	}
+	target.ThreadCount = table.PartitionCount
 	reverted := execute()
 	target.store.Rollback()
+	target.ThreadCount = 1
 	output := execute()
 	n.requireNoError(target.store.Commit())
 	if !reflect.DeepEqual(reverted, output) {
-		n.t.Errorf("ledger %d, height %d: the block has different effects after a rollback", id, target.height)
+		n.t.Errorf("ledger %d, height %d: the block has different effects after a rollback, on one thread", id, target.height)
 	}
 	n.onBlock(output)
 	target.recorded.addBlock(block, requests, batches, output)

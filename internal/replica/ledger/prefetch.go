@@ -5,34 +5,24 @@ import (
 	"github.com/tevora-clearing/tessera/message"
 )
 
-// prefetchWindow is the number of inputs whose records are prefetched together.
-const prefetchWindow = 64
-
-// messagePosition locates a message in a block's batches.
-type messagePosition struct{ batchIndex, index int }
-
-// prefetchMessages prefetches for the window that starts at position, and returns its end.
-func (l *Ledger) prefetchMessages(batches []PreparedBatch, position messagePosition) messagePosition {
+func (m *messageList) prefetchInputs(l *Ledger, indexes []int32) {
 	window := make([]*messageSummary, 0, prefetchWindow)
-	for len(window) < prefetchWindow && position.batchIndex < len(batches) {
-		batch := &batches[position.batchIndex]
-		if position.index == len(batch.Encoded) {
-			position = messagePosition{batchIndex: position.batchIndex + 1}
+	for _, index := range indexes {
+		input := &(*m)[index]
+		if input.index == batchStart {
 			continue
 		}
-		if summary := batch.getSummary(position.index); !summary.isMalformed {
-			table.PrefetchBytes(batch.Encoded[position.index])
+		if summary := input.batch.getSummary(input.index); !summary.isMalformed {
+			table.PrefetchBytes(input.batch.Encoded[input.index])
 			l.prefetchMessage(summary)
+			window = append(window, summary)
 		}
-		window = append(window, batch.getSummary(position.index))
-		position.index++
 	}
 	l.context.Store.FinishPrefetches()
 	for _, summary := range window {
 		l.prefetchOrderReceipts(summary)
 	}
 	l.context.Store.FinishPrefetches()
-	return position
 }
 
 func (l *Ledger) prefetchMessage(summary *messageSummary) {
@@ -56,7 +46,6 @@ func (l *Ledger) prefetchMessage(summary *messageSummary) {
 // prefetchOrderReceipts is for the messages that name only an order, whose records name the receipts.
 func (l *Ledger) prefetchOrderReceipts(summary *messageSummary) {
 	switch {
-	case summary.isMalformed:
 	case summary.kind == message.KindConfirmExport:
 		l.destination.PrefetchSettlement(&summary.orderID)
 	case summary.isForSource:
@@ -65,9 +54,9 @@ func (l *Ledger) prefetchOrderReceipts(summary *messageSummary) {
 	}
 }
 
-func (l *Ledger) prefetchRequests(requests []PreparedRequest) {
-	for index := range requests {
-		request := &requests[index]
+func (r *requestList) prefetchInputs(l *Ledger, indexes []int32) {
+	for _, index := range indexes {
+		request := &(*r)[index]
 		table.PrefetchBytes(request.Encoded)
 		l.context.RequestDecisions.PrefetchDecision(&request.ID)
 		l.context.OpenExports.PrefetchAbsent(request.ID[:])

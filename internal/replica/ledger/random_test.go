@@ -97,6 +97,9 @@ func newSchedule(t *testing.T, seed uint64, rulesVersion uint8) *schedule {
 	}
 	s.liars = label.NewRangeSet(int(seed % 3)).Members()
 	s.network = newNetwork(t, policies, label.NewSet(s.liars...), drawElement(s.random, 0, 256))
+	if seed%2 == 1 && s.nodes[0].recorded == nil {
+		s.usePartitions()
+	}
 	s.onEvent = func(at label.LedgerID, event *message.Event) {
 		if event.Kind == message.EventSettled || event.Kind == message.EventRefused {
 			if previous := s.outcomes[event.ID]; previous == message.EventSettled || (previous != 0 && previous != event.Kind) {

@@ -45,6 +45,8 @@ type workload struct {
 	inboxes    [][][][]byte // by receiver and sender
 	// requestBytes is the total size of the executed requests.
 	requestBytes int
+	// inputCount is the number of messages and requests of the current block.
+	inputCount int
 	// prepareBlock runs the stateless stage of a block.
 	prepareBlock func(prepare func())
 	// runBlock executes a block, and passes its messages to receiveMessage.
@@ -247,7 +249,9 @@ func (w *workload) runRound(transferCount int) {
 func (w *workload) executeInputs(id label.LedgerID) {
 	target := w.nodes[id]
 	var batches []ledger.PreparedBatch
+	w.inputCount = len(w.requests[id])
 	for sender, encoded := range w.inboxes[id] {
+		w.inputCount += len(encoded)
 		if len(encoded) > 0 {
 			batches = append(batches, ledger.PreparedBatch{
 				Sender: label.LedgerID(sender), SendTime: w.now, SenderHeight: w.nodes[sender].height, Encoded: packInputs(encoded),

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"sync"
 	"sync/atomic"
 
 	"github.com/tevora-clearing/tessera/internal/replica/offheap"
@@ -21,11 +22,13 @@ const (
 // every snapshot have dropped their references.
 type arena struct {
 	referenceCount atomic.Int32
-	heapBytes      int
-	mappings       [][]byte
-	unused         []byte
-	unfaulted      []byte // the end of the last mapping
-	mappedBytes    int    // allocated from mappings
+	// mutex lets the tasks of different tables allocate.
+	mutex       sync.Mutex
+	heapBytes   int
+	mappings    [][]byte
+	unused      []byte
+	unfaulted   []byte // the end of the last mapping
+	mappedBytes int    // allocated from mappings
 	// expectedBytes is a size that the arena will soon reach. Up to it, each mapping
 	// is made resident at once, by concurrent page faults.
 	expectedBytes int
@@ -39,6 +42,8 @@ func newArena() *arena {
 }
 
 func (a *arena) allocateBytes(size int) []byte {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	if released := a.released[size]; len(released) > 0 {
 		a.released[size] = released[:len(released)-1]
 		return released[len(released)-1]

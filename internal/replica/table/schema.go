@@ -42,6 +42,9 @@ type schema struct {
 	classBits  uint8
 	spillLimit int64 // 0: never spill
 	coldLimit  int64 // 0: never move records to cold files
+	// routingOffset locates the byte of a key that selects its partition, if isPartitioned is set.
+	routingOffset int
+	isPartitioned bool
 	// hasOwnArena lets the table's memory be freed when its records have become cold.
 	hasOwnArena bool
 	// nameHash identifies the table in write digests and checkpoints. id, its index in the store, is never stored.

@@ -12,6 +12,7 @@ func (t *Table) SpillAbove(memoryBytes int) *Table {
 // at first), in key order, until visit returns false. It reports whether it
 // reached the end. Together with Scan it covers the table.
 func (t *Table) ScanSpilled(afterKey []byte, visit func(key, value []byte) bool) (done bool) {
+	t.requireWholeTable()
 	if t.spilledCount == 0 {
 		return true
 	}

@@ -206,10 +206,17 @@ func (s *Store) requireCommitted(operation string) {
 }
 
 func (s *Store) recordError(err error) {
+	if err != nil {
+		s.adoptError(fmt.Errorf("table records on disk: %w", err))
+	}
+}
+
+// adoptError takes the Err of a partition or a writer, which may be nil.
+func (s *Store) adoptError(err error) {
 	if err == nil || s.err != nil {
 		return
 	}
-	s.err = fmt.Errorf("table records on disk: %w", err)
+	s.err = err
 	if s.options.HandleError != nil {
 		s.options.HandleError(s.err)
 	}

@@ -11,6 +11,7 @@ const (
 // 2 bytes per slot, so that later scans read only the records that match or were written
 // meanwhile. summarize must be the same function in every call. readCount counts the slots read.
 func (t *Table) ScanMatching(start, end uint64, summary, mask uint16, summarize func(key, value []byte) uint16, visit func(key, value []byte)) (isLastRange bool, readCount int) {
+	t.requireWholeTable()
 	if len(t.slabs) == 0 || start >= uint64(t.slabs[0].slotCount) {
 		return true, 0
 	}

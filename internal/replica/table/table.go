@@ -1,7 +1,6 @@
 package table
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
@@ -13,6 +12,11 @@ type Table struct {
 	schema
 	contents
 	cold *coldRecords // nil without MoveToColdFilesAbove
+
+	// buffer is set in the view of a Partition.
+	buffer *writeBuffer
+	// writer replaces store while a Task has the table.
+	writer *Store
 
 	isWritten bool // in the open transaction
 	// shadowedKeys are the spilled keys that the open transaction replaced or deleted, with their old values.
@@ -57,7 +61,7 @@ func (s *Store) addTable(declaration schema) *Table {
 	declaration.nameHash = uint32(xxhash.Sum64String(declaration.name))
 	declaration.version1ID = s.findVersion1ID(&declaration)
 	for _, earlier := range s.tables {
-		if bytes.Equal(earlier.appendDeclaration(nil), declaration.appendDeclaration(nil)) {
+		if earlier.name == declaration.name && earlier.keySize == declaration.keySize && earlier.valueSize == declaration.valueSize {
 			return earlier
 		}
 		if earlier.nameHash == declaration.nameHash {
@@ -84,10 +88,16 @@ func (t *Table) Len() int { return t.residentCount + t.spilledCount + t.coldCoun
 // Get returns the value of key. The caller must not modify it. It is valid until
 // the next write to this table, Finish, Rollback, Install or Close.
 func (t *Table) Get(key []byte) ([]byte, bool) {
+	if t.buffer != nil && t.isPartitioned {
+		return t.getFromView(key)
+	}
 	if t.Len() == 0 && len(key) == t.keySize {
 		return nil, false
 	}
-	keyHash := t.hashKey(key)
+	return t.getStored(t.hashKey(key), key)
+}
+
+func (t *Table) getStored(keyHash uint64, key []byte) ([]byte, bool) {
 	if _, slot := t.findSlot(&t.schema, keyHash, key); slot != nil {
 		return t.getValue(slot), true
 	}
@@ -102,6 +112,10 @@ func (t *Table) Put(key, value []byte) {
 	if len(value) != t.valueSize && (t.valueSize != variableSize || len(value) > MaxValueSize) {
 		panic(fmt.Sprintf("table %s: value has %d bytes; valueSize is %d, MaxValueSize is %d",
 			t.name, len(value), t.valueSize, MaxValueSize))
+	}
+	if t.buffer != nil {
+		t.bufferWrite(key, value, true)
+		return
 	}
 	s := t.store
 	keyHash := t.hashKey(key)
@@ -136,6 +150,9 @@ func (t *Table) findAvailableClass(minClass int) int {
 
 // Delete removes key and reports whether it was present.
 func (t *Table) Delete(key []byte) bool {
+	if t.buffer != nil {
+		return t.deleteFromView(key)
+	}
 	t.beginWrite()
 	if t.Len() == 0 && len(key) == t.keySize {
 		return false
@@ -167,6 +184,7 @@ func (t *Table) deleteFromDisk(keyHash uint64, key []byte) bool {
 // visited exactly once, unless its value changes size or it spills meanwhile.
 // visit may write to the table, which invalidates its arguments.
 func (t *Table) Scan(cursor uint64, visit func(key, value []byte) bool) (next uint64, done bool) {
+	t.requireWholeTable()
 	return t.scanSlots(&t.schema, cursor, visit)
 }
 
@@ -186,6 +204,7 @@ func (c *contents) scanSlots(layout *schema, cursor uint64, visit func(key, valu
 // fixed-size values, and reports whether no slot follows. Unlike Scan, it lets
 // replicas at different heights divide a scan at the same points.
 func (t *Table) ScanRange(start, end uint64, visit func(key, value []byte)) (isLastRange bool) {
+	t.requireWholeTable()
 	if len(t.slabs) == 0 {
 		return true
 	}

@@ -24,7 +24,7 @@ var (
 		"internal/testkit/ledgersim",
 		"internal/testkit/chaos internal/testkit/prooftest internal/testkit/looptest internal/testkit/messagetest internal/testkit/inprocess internal/testkit/tradecheck",
 		"internal/testkit/sim",
-		"internal/testkit/byzantine internal/testkit/soundness internal/testkit/planted internal/testkit/knownbug internal/testkit/lintrules",
+		"internal/testkit/byzantine internal/testkit/soundness internal/testkit/planted internal/testkit/knownbug internal/testkit/threads internal/testkit/lintrules",
 	}
 	ioLayers = []string{
 		"cmd/tessera",

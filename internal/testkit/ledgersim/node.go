@@ -12,6 +12,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/testkit/sim"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
+	"github.com/tevora-clearing/tessera/internal/testkit/threads"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -24,19 +25,21 @@ const requestLifetime = time.Minute
 type node struct {
 	*ledger.Ledger
 	store  *table.Store
+	runner *threads.Runner
 	height uint64
 	// clock is the time of the next block, and blockTime that of the last.
 	clock, blockTime receipt.Timestamp
 	unresponsive     label.Set
 }
 
-func newNode(id label.LedgerID, genesis *proof.Manifest, memoryBytes, workBytes int) *node {
-	store := table.NewStore(table.Options{})
+func newNode(id label.LedgerID, genesis *proof.Manifest, memoryBytes, workBytes, minParallelInputs int) *node {
+	store, runner := table.NewStore(table.Options{}), new(threads.Runner)
 	config := ledger.Config{
 		ID: id, Genesis: genesis, Keyring: proof.NewKeyring(genesis, symbolic.Verifier{}),
 		TombstoneMemoryBytes: memoryBytes, ParkedStepMemoryBytes: memoryBytes, PhaseWorkBytes: workBytes,
+		MinParallelInputs: minParallelInputs, RunParallel: runner.RunParallel,
 	}
-	return &node{Ledger: ledger.New(config, store, symbolic.Verifier{}), store: store, clock: startTime}
+	return &node{Ledger: ledger.New(config, store, symbolic.Verifier{}), store: store, runner: runner, clock: startTime}
 }
 
 func (n *node) isTimerDue() bool { return n.NextTimer() <= n.clock }
@@ -80,7 +83,7 @@ func (w *world) runBlock(id label.LedgerID, encodedRequests [][]byte, batches []
 	return events
 }
 
-// executeBlock sometimes executes the block before a rollback too, as a replica does after a view change.
+// executeBlock sometimes executes the block before a rollback too, as a replica does after a view change, and then on other threads.
 func (w *world) executeBlock(target *node, encodedRequests [][]byte, batches []ledger.PreparedBatch) *blockOutput {
 	block := ledger.BlockContext{Height: target.height, Time: target.clock, Unresponsive: target.unresponsive, RulesVersion: ledger.LatestRulesVersion}
 	requests := target.PrepareRequests(encodedRequests, true)
@@ -94,11 +97,13 @@ func (w *world) executeBlock(target *node, encodedRequests [][]byte, batches []l
 		w.requireNoError(err)
 		return output
 	}
+	target.runner.ThreadCount = 1
 	output := execute()
 	if w.drawPercent(10) {
 		target.store.Rollback()
+		target.runner.ThreadCount = table.PartitionCount
 		if !reflect.DeepEqual(output, execute()) {
-			w.requireNoError(fmt.Errorf("%w: block %d of ledger %d has other effects after a rollback", soundness.ErrViolation, block.Height, target.ID()))
+			w.requireNoError(fmt.Errorf("%w: block %d of ledger %d has other effects after a rollback, on more threads", soundness.ErrViolation, block.Height, target.ID()))
 		}
 	}
 	w.requireNoError(target.store.Commit())

@@ -29,13 +29,14 @@ var allLedgers = label.NewRangeSet(ledgerCount)
 
 // world is one seeded schedule. A crashed ledger never returns; a stalled channel stands for a temporary outage.
 type world struct {
-	random   *rand.Rand
-	trace    io.Writer
-	coverage sim.Coverage
-	client   *client
-	manifest *proof.Manifest
-	nodes    [ledgerCount]*node
-	channels [ledgerCount][ledgerCount][]queuedBatch
+	minParallelInputs int
+	random            *rand.Rand
+	trace             io.Writer
+	coverage          sim.Coverage
+	client            *client
+	manifest          *proof.Manifest
+	nodes             [ledgerCount]*node
+	channels          [ledgerCount][ledgerCount][]queuedBatch
 	// stalled has, by sender, the receivers whose channels deliver nothing.
 	stalled                     [ledgerCount]label.Set
 	dishonest, crashed, retired label.Set
@@ -65,9 +66,12 @@ func convertPanic(cause any) violation {
 }
 
 // RunSeed runs the schedule of seed, which has seed modulo 3 dishonest ledgers, and crashes
-// or retires up to three ledgers at random steps. trace may be nil.
+// or retires up to three ledgers at random steps. An odd seed executes every block in partitions. trace may be nil.
 func RunSeed(seed uint64, trace io.Writer) (sim.Coverage, error) {
-	return runWorld(seed, trace, func(w *world) { w.runRandomSchedule(int(seed % 3)) })
+	return runWorld(seed, trace, func(w *world) {
+		w.minParallelInputs = int(seed % 2)
+		w.runRandomSchedule(int(seed % 3))
+	})
 }
 
 // runWorld returns the first violation in body.
@@ -82,6 +86,8 @@ func runWorld(seed uint64, trace io.Writer, body func(*world)) (coverage sim.Cov
 		}
 		for _, created := range w.nodes {
 			if created != nil {
+				w.coverage["partitions.executed"] += created.ParallelInputCount
+				w.coverage["partitions.discarded"] += created.DiscardedInputCount
 				created.store.Close()
 			}
 		}
@@ -124,7 +130,7 @@ func (w *world) createNodes(policies []proof.Policies, memoryBytes, workBytes in
 	w.manifest.Sign(prooftest.Authority)
 	w.tracef("the memory limit is %d bytes, and the budget %d", memoryBytes, workBytes)
 	for id := range allLedgers.All() {
-		w.nodes[id] = newNode(id, w.manifest, memoryBytes, workBytes)
+		w.nodes[id] = newNode(id, w.manifest, memoryBytes, workBytes, w.minParallelInputs)
 	}
 }
 

@@ -105,6 +105,9 @@ func drawOptions(seed uint64) Options {
 		// With the higher threshold, blocks that run in stages alternate with blocks that do not.
 		options.Replica.Consensus.LargeBlockBytes = []int{1, 1, 1 << 10}[seed%3]
 	}
+	if seed >= FirstPartialCheckSeed && seed%5 < 2 {
+		options.Replica.MinParallelInputs = 1
+	}
 	if seed >= FirstPartialCheckSeed && (seed < FirstLargeBlockSeed || seed%2 == 0) {
 		options.Replica.Consensus.PartialCheckBytes = 1
 	}
@@ -164,6 +167,7 @@ func (t target) injectFault(onHealed func()) {
 }
 
 // FirstPartialCheckSeed starts the seeds in which followers check even the smallest blocks in parts.
+// In two of five, partitions execute those blocks.
 const FirstPartialCheckSeed = 500_000_000
 
 // FirstLargeBlockSeed starts the seeds in which replicas run even small blocks in stages. The even ones check them in parts too.

@@ -24,8 +24,15 @@ func (c *Context) ChargeWork(byteCount int) { c.workBytes += byteCount }
 // GetRemainingBudget returns the bytes that the phase may still use, which can be negative.
 func (c *Context) GetRemainingBudget() int { return c.PhaseWorkBytes - c.workBytes }
 
-// IsOverBudget reports whether deferrable work must wait for the next block.
-func (c *Context) IsOverBudget() bool { return c.GetRemainingBudget() <= 0 }
+// IsOverBudget reports whether deferrable work must wait for the next block. A partition
+// has only a share of the budget, so it leaves that decision to the serial phase.
+func (c *Context) IsOverBudget() bool {
+	if c.GetRemainingBudget() > 0 {
+		return false
+	}
+	c.RequireSerialPhase()
+	return true
+}
 
 // DeferWork sets a timer that is already due. It follows all others that are, so a backlog starves none of them.
 func (c *Context) DeferWork(kind state.TimerKind, argument []byte) {

@@ -12,6 +12,9 @@ import (
 
 // DecideRequest makes retries of the request no-ops until its deadline, after which they are dropped anyway.
 func (c *Context) DecideRequest(id *receipt.OrderID, decided state.DecisionState, reason message.Reason) {
+	if decided == state.DecisionRejected {
+		c.RequireSerialPhase() // The request may depend on one that it has overtaken.
+	}
 	c.keepDecision(&c.RequestDecisions, state.TimerRequestGroup, state.TimerRequestDecision, id, state.Decision{State: decided, Reason: reason})
 }
 

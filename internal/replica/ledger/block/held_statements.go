@@ -22,7 +22,7 @@ const HeldKeySize = state.OrderIDSize + 1
 
 // DeclareHeldStatements declares the table in the store of source.
 func DeclareHeldStatements(source *state.State) *HeldStatements {
-	return &HeldStatements{records: source.Store.NewBlobTable("held_exports", HeldKeySize).SpillAbove(source.Limits.ParkedBytes)}
+	return &HeldStatements{records: source.Store.NewBlobTable("held_exports", HeldKeySize).PartitionBy(receipt.RoutingKeyOffset).SpillAbove(source.Limits.ParkedBytes)}
 }
 
 // MakeHeldKey returns the key of the statement of author about orderID.

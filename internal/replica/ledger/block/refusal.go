@@ -23,6 +23,7 @@ func (r Refusal) MakeEvent(kind message.EventKind, orderID *receipt.OrderID) *me
 
 // SendDecline tells the destination of order that it cannot settle.
 func (c *Context) SendDecline(orderID *receipt.OrderID, order *receipt.PartialOrder, cause Refusal) {
+	c.RequireSerialPhase() // The order may depend on an input that it has overtaken.
 	c.SendMessage(order.Header.Destination, &message.Message{Kind: message.KindDecline, OrderID: *orderID, Order: *order, Reason: cause.Reason, Issuer: cause.Issuer}, true)
 }
 

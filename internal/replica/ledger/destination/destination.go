@@ -23,7 +23,7 @@ type Orders struct {
 func DeclareOrders(shared *state.State) *Orders {
 	store, limits := shared.Store, shared.Limits
 	return &Orders{
-		waiting:              store.NewBlobTable("undecided_orders", state.OrderIDSize).SpillAbove(limits.OrderBytes),
+		waiting:              store.NewBlobTable("undecided_orders", state.OrderIDSize).PartitionBy(receipt.RoutingKeyOffset).SpillAbove(limits.OrderBytes),
 		blocked:              state.DeclareMultimap(store, "blocked_orders", state.OrderIDSize, limits.ParkedBytes),
 		unsentReturns:        store.NewBlobTable("unsent_returns", block.HeldKeySize).SpillAbove(limits.ParkedBytes),
 		minSecondaryVersions: store.NewTable("min_secondary_versions", state.IDSize, 8).SpillAbove(limits.ParkedBytes),
@@ -50,3 +50,6 @@ type Rules struct {
 func NewRules(context *block.Context, orders *Orders, held *block.HeldStatements, disputes *faults.Rules) *Rules {
 	return &Rules{Context: context, Orders: orders, held: held, disputes: disputes}
 }
+
+// DiscardStep forgets the work that an unfinished step has queued.
+func (r *Rules) DiscardStep() { r.readyOrders = nil }

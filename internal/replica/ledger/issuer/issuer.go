@@ -35,7 +35,7 @@ type Registry struct {
 	fastStepProducers *table.Table
 
 	earlierTables
-	secondSpends secondSpendFilter
+	secondSpends *secondSpendFilter
 }
 
 // DeclareRegistry declares the tables in the store of shared. Their names are part of the storage format.
@@ -44,9 +44,9 @@ func DeclareRegistry(shared *state.State) *Registry {
 	return &Registry{
 		shared:          shared,
 		entries:         state.DeclareRecordTable(store, "registry_entries", "registry_entry_tails"),
-		reservations:    store.NewBlobTable("reservations", state.OrderIDSize).SpillAbove(limits.OrderBytes),
+		reservations:    store.NewBlobTable("reservations", state.OrderIDSize).PartitionBy(receipt.RoutingKeyOffset).SpillAbove(limits.OrderBytes),
 		reservedOutputs: store.NewBlobTable("reserved_outputs", state.IDSize).SpillAbove(limits.ParkedBytes),
-		settlements:     store.NewBlobTable("kept_settlements", state.OrderIDSize).SpillAbove(limits.OrderBytes),
+		settlements:     store.NewBlobTable("kept_settlements", state.OrderIDSize).PartitionBy(receipt.RoutingKeyOffset).SpillAbove(limits.OrderBytes),
 		totals:          store.NewBlobTable("totals", state.DigestSize),
 		warrants:        declareWarrantTables(store, limits.HotRecordBytes),
 
@@ -60,6 +60,7 @@ func DeclareRegistry(shared *state.State) *Registry {
 		fastStepProducers: store.NewTable("fast_step_producers", state.DigestSize, len(StepKey{})).SpillAbove(limits.ParkedBytes),
 
 		earlierTables: declareEarlierTables(store, limits),
+		secondSpends:  new(secondSpendFilter),
 	}
 }
 
@@ -92,6 +93,11 @@ type Rules struct {
 // NewRules returns the rules that execute in context.
 func NewRules(context *block.Context, registry *Registry, confirmLocally func(*receipt.OrderID)) *Rules {
 	return &Rules{Context: context, Registry: registry, confirmLocally: confirmLocally}
+}
+
+// DiscardStep forgets the reservation that an unfinished step has modified, and the work that it has queued.
+func (r *Rules) DiscardStep() {
+	r.current.isLoaded, r.current.isModified, r.readySteps = false, false, r.readySteps[:0]
 }
 
 // PrefetchStatement speeds up the handling of a statement about orderID, whose first receipt is id.

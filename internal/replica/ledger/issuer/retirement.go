@@ -25,6 +25,7 @@ func (r *Registry) HasPendingScan() bool {
 func (r *Rules) maybeQueueResolution(reserved *reservation) {
 	isQueued := len(r.affectedOrders) > 0 && r.affectedOrders[len(r.affectedOrders)-1] == reserved.orderID
 	if !r.Retired.IsEmpty() && !isQueued && reserved.namesAnyOf(r.Retired) {
+		r.RequireSerialPhase()
 		r.affectedOrders = append(r.affectedOrders, reserved.orderID)
 	}
 }

@@ -160,6 +160,7 @@ func (r *Rules) scheduleTick(destination label.LedgerID, deadline receipt.Timest
 		return
 	}
 	if previous == 0 {
+		r.RequireSerialPhase() // Each partition would set a timer.
 		r.Retention.AddTimer(deadline, state.TimerTick, []byte{byte(destination)})
 	}
 	r.ModifyChannel(destination).TickAfter = deadline

@@ -62,6 +62,10 @@ func (s *State) addPinChange(height uint64, delta int64) {
 		return
 	}
 	firstHeight := height - height%pinBucketSize
+	if s.partition != nil {
+		s.pinChanges = append(s.pinChanges, pinChange{firstHeight, delta})
+		return
+	}
 	index, found := slices.BinarySearchFunc(s.pinChanges, firstHeight, func(change pinChange, target uint64) int {
 		return cmp.Compare(change.firstHeight, target)
 	})

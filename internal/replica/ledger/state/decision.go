@@ -1,6 +1,8 @@
 package state
 
 import (
+	"encoding/binary"
+
 	"github.com/tevora-clearing/tessera/message"
 )
 
@@ -29,4 +31,13 @@ type Decision struct {
 	// Reason is kept only by an individual record, which every refusal has.
 	Reason message.Reason
 	Height uint64
+}
+
+// appendTo appends decisionSize bytes.
+func (d Decision) appendTo(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, byte(d.State), byte(d.Reason)), d.Height)
+}
+
+func decodeDecision(value []byte) Decision {
+	return Decision{DecisionState(value[0]), message.Reason(value[1]), binary.BigEndian.Uint64(value[2:])}
 }

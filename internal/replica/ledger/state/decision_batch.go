@@ -46,19 +46,20 @@ func (b *decisionBatch) iterateEntries(yield func(*groupedDecision) bool) {
 	}
 }
 
-// maybeSetEntry fails if the height is too far above the batch's. It does not keep the reason.
-func (b *decisionBatch) maybeSetEntry(position int, id *receipt.OrderID, decided Decision, source label.LedgerID) bool {
+// canSetEntry is false if height is too far above the batch's.
+func (b *decisionBatch) canSetEntry(position int, height uint64) bool {
+	return position%batchDecisionCount == 0 || height-b.getHeight() < 1<<heightOffsetBits
+}
+
+// setEntry does not keep the reason.
+func (b *decisionBatch) setEntry(position int, id *receipt.OrderID, decided Decision, source label.LedgerID) {
 	if position%batchDecisionCount == 0 {
 		*b = decisionBatch{}
 		binary.BigEndian.PutUint64(b[:], decided.Height)
 	}
 	entry, heightOffset := b.getEntry(position), decided.Height-b.getHeight()
-	if heightOffset >= 1<<heightOffsetBits {
-		return false
-	}
 	*entry.getIDSuffix(), entry[idSuffixSize] = *getIDSuffix(id), byte(decided.State)
 	binary.BigEndian.PutUint32(entry[idSuffixSize+1:], uint32(source)<<heightOffsetBits|uint32(heightOffset))
-	return true
 }
 
 func (b *decisionBatch) makeDecision(entry *groupedDecision) Decision {

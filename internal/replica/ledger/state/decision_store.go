@@ -8,7 +8,6 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -29,6 +28,7 @@ var groupedCountKey = []byte{0}
 // are appended to the group's batches, and one timer deletes the group. So they need
 // no table operation each. The others have individual records.
 type DecisionStore struct {
+	name            string
 	store           *table.Store
 	individual      *table.Table // request ID -> decision
 	batches         *table.Table // batchKey -> decisionBatch
@@ -44,6 +44,8 @@ type DecisionStore struct {
 	groups         map[receipt.Timestamp]*decisionGroup
 	lastUsedGroup  *decisionGroup
 	modifiedGroups []*decisionGroup
+
+	decisionPartition
 }
 
 type decisionGroup struct {
@@ -66,6 +68,7 @@ func (g *decisionGroup) indexDecision(hash uint32) {
 
 func declareDecisionStore(store *table.Store, name string, groupMemoryBytes, individualMemoryBytes int) DecisionStore {
 	return DecisionStore{
+		name:       name,
 		store:      store,
 		individual: store.NewTable(name, OrderIDSize, decisionSize).SpillAbove(individualMemoryBytes),
 		batches:    store.NewTable(name+"_batches", len(batchKey{}), len(decisionBatch{})),
@@ -99,7 +102,12 @@ func (s *DecisionStore) HasDecision(id *receipt.OrderID) bool {
 // GetDecision returns the decision on id, or one with DecisionNone.
 func (s *DecisionStore) GetDecision(id *receipt.OrderID) (result Decision) {
 	if value, found := s.individual.Get(id[:]); found {
-		return Decision{DecisionState(value[0]), message.Reason(value[1]), binary.BigEndian.Uint64(value[2:])}
+		return decodeDecision(value)
+	}
+	if s.buffered != nil {
+		if value, found := s.buffered.Get(id[:]); found {
+			return decodeDecision(value)
+		}
 	}
 	group := s.findGroup(computeGroupEnd(id))
 	if group == nil {
@@ -135,34 +143,46 @@ const groupPruningDelay = time.Second
 
 // MaybeGroupDecision reports whether it has added the decision to a group, which a timer of kind deletes.
 func (s *State) MaybeGroupDecision(decisions *DecisionStore, kind TimerKind, id *receipt.OrderID, decided Decision, source label.LedgerID) bool {
-	group := decisions.maybeAddToGroup(id, decided, source)
-	if group != nil && group.decisionCount == 1 {
-		s.Retention.AddTimer(id.Deadline().Add(groupPruningDelay), kind, AppendTime(nil, group.end))
+	if !decisions.hasRoom(id, decided.Height) {
+		return false
 	}
-	return group != nil
+	if s.partition != nil {
+		decisions.bufferDecision(kind, id, decided, source)
+	} else if isNewGroup := decisions.addToGroup(id, decided, source); isNewGroup {
+		s.scheduleGroupPruning(groupTimer{kind, *id})
+	}
+	return true
+}
+
+// groupTimer deletes the group whose first decision is on firstID.
+type groupTimer struct {
+	kind    TimerKind
+	firstID receipt.OrderID
+}
+
+func (s *State) scheduleGroupPruning(timer groupTimer) {
+	s.Retention.AddTimer(timer.firstID.Deadline().Add(groupPruningDelay), timer.kind, AppendTime(nil, computeGroupEnd(&timer.firstID)))
 }
 
 // PutIndividualDecision stores a decision outside the groups. The caller deletes it.
 func (s *DecisionStore) PutIndividualDecision(id *receipt.OrderID, decided Decision) {
-	value := [decisionSize]byte{byte(decided.State), byte(decided.Reason)}
-	binary.BigEndian.PutUint64(value[2:], decided.Height)
-	s.individual.Put(id[:], value[:])
+	s.individual.Put(id[:], decided.appendTo(make([]byte, 0, decisionSize)))
 }
 
-// maybeAddToGroup adds the current block's decision on an undecided request, and returns its
-// group. It returns nil if the decision exceeds a limit.
-func (s *DecisionStore) maybeAddToGroup(id *receipt.OrderID, decided Decision, source label.LedgerID) *decisionGroup {
+// hasRoom reports whether the group of id can take a decision of the block at height.
+func (s *DecisionStore) hasRoom(id *receipt.OrderID, height uint64) bool {
 	group := s.findGroup(computeGroupEnd(id))
-	if s.groupedCount >= s.maxGroupedCount || group != nil && group.decisionCount == MaxGroupDecisions {
-		return nil
-	}
+	return s.groupedCount < s.maxGroupedCount &&
+		(group == nil || group.decisionCount < MaxGroupDecisions && group.lastBatch.canSetEntry(group.decisionCount, height))
+}
+
+// addToGroup adds the current block's decision on an undecided request. It follows hasRoom.
+func (s *DecisionStore) addToGroup(id *receipt.OrderID, decided Decision, source label.LedgerID) (isNewGroup bool) {
+	group := s.findGroup(computeGroupEnd(id))
 	if group == nil {
 		group = s.addGroup(computeGroupEnd(id))
 	}
-	isAdded := group.lastBatch.maybeSetEntry(group.decisionCount, id, decided, source)
-	if !isAdded {
-		return nil
-	}
+	group.lastBatch.setEntry(group.decisionCount, id, decided, source)
 	s.groupedCount++
 	group.indexDecision(s.hashID(getIDSuffix(id)))
 	if group.decisionCount%batchDecisionCount == 0 {
@@ -170,7 +190,7 @@ func (s *DecisionStore) maybeAddToGroup(id *receipt.OrderID, decided Decision, s
 	} else if !group.isModified {
 		group.isModified, s.modifiedGroups = true, append(s.modifiedGroups, group)
 	}
-	return group
+	return group.decisionCount == 1
 }
 
 func (s *DecisionStore) storeLastBatch(group *decisionGroup) {
@@ -239,11 +259,15 @@ func (s *DecisionStore) refreshGroups() {
 // findGroup returns nil if the group has no decision.
 func (s *DecisionStore) findGroup(end receipt.Timestamp) *decisionGroup {
 	s.refreshGroups()
-	if s.lastUsedGroup == nil || s.lastUsedGroup.end != end {
+	switch {
+	case s.lastUsedGroup != nil && s.lastUsedGroup.end == end:
+	case s.parent != nil:
+		s.lastUsedGroup = s.findParentGroup(end)
+	default:
 		s.lastUsedGroup = s.groups[end]
-	}
-	if s.lastUsedGroup == nil {
-		s.lastUsedGroup = s.loadGroup(end)
+		if s.lastUsedGroup == nil {
+			s.lastUsedGroup = s.loadGroup(end)
+		}
 	}
 	return s.lastUsedGroup
 }

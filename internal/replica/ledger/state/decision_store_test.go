@@ -39,11 +39,12 @@ func (m *decisionModel) addDecisions() {
 			continue
 		}
 		added := modelDecision{Decision{State: DecisionState(1 + m.random.IntN(4)), Height: m.height}, label.LedgerID(m.random.IntN(label.MaxLedgers))}
-		isAdded := m.decisions.maybeAddToGroup(&id, added.Decision, added.source) != nil
+		isAdded := m.decisions.hasRoom(&id, added.Height)
 		if isAdded != (len(m.expected) < m.decisions.maxGroupedCount) {
 			m.t.Fatalf("isAdded is %t with %d of %d decisions", isAdded, len(m.expected), m.decisions.maxGroupedCount)
 		}
 		if isAdded {
+			m.decisions.addToGroup(&id, added.Decision, added.source)
 			m.expected[id], m.usedIDs = added, append(m.usedIDs, id)
 		}
 	}
@@ -106,7 +107,10 @@ func TestDecisionGroupRefusesLargeHeightOffset(t *testing.T) {
 	store.Begin()
 	for index, heightOffset := range []uint64{0, 1<<heightOffsetBits - 1, 1 << heightOffsetBits} {
 		id, expected := receipt.NewOrderID(1, [32]byte{byte(index)}), Decision{State: DecisionSettled, Height: 7 + heightOffset}
-		isAdded := decisions.maybeAddToGroup(&id, expected, 1) != nil
+		isAdded := decisions.hasRoom(&id, expected.Height)
+		if isAdded {
+			decisions.addToGroup(&id, expected, 1)
+		}
 		if actual := decisions.GetDecision(&id); isAdded != (index < 2) || isAdded != (actual == expected) {
 			t.Errorf("height offset %d: isAdded is %t and the decision is %+v", heightOffset, isAdded, actual)
 		}

@@ -23,7 +23,7 @@ type RecordTable struct {
 
 // DeclareRecordTable declares the two tables in store.
 func DeclareRecordTable(store *table.Store, headsName, tailsName string) RecordTable {
-	return RecordTable{store.NewTable(headsName, IDSize, recordHeadSize), store.NewBlobTable(tailsName, IDSize)}
+	return RecordTable{store.NewTable(headsName, IDSize, recordHeadSize).PartitionBy(0), store.NewBlobTable(tailsName, IDSize).PartitionBy(0)}
 }
 
 // PutRecord stores flags and body under key.

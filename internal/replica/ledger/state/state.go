@@ -71,8 +71,12 @@ type State struct {
 	Retention TimerQueue // pruning, which can wait for a block
 
 	archivePins *table.Table // first height of a bucket -> how many records need one of its blocks
-	// pinChanges holds the block's changes to archivePins, sorted by height.
+	// pinChanges holds the block's changes to archivePins, sorted by height except in a partition.
 	pinChanges []pinChange
+
+	// parent and partition are set by BecomePartition.
+	parent    *State
+	partition *table.Partition
 }
 
 // New declares the tables in store. Their names are part of the storage format.
@@ -87,8 +91,8 @@ func New(id label.LedgerID, genesis *proof.Manifest, limits Limits, store *table
 		suspensions:   store.NewTable("suspensions", len(receipt.PublicKey{}), 8),
 
 		Receipts:      DeclareRecordTable(store, "receipts", "receipt_tails"),
-		OpenExports:   store.NewBlobTable("open_exports", OrderIDSize),
-		tombstones:    store.NewTable("tombstones", IDSize, TombstoneSize).SpillAbove(limits.TombstoneBytes).MoveToColdFilesAbove(limits.HotRecordBytes),
+		OpenExports:   store.NewBlobTable("open_exports", OrderIDSize).PartitionBy(receipt.RoutingKeyOffset),
+		tombstones:    store.NewTable("tombstones", IDSize, TombstoneSize).PartitionBy(0).SpillAbove(limits.TombstoneBytes).MoveToColdFilesAbove(limits.HotRecordBytes),
 		largeVersions: store.NewTable("large_versions", IDSize, 8).SpillAbove(limits.ParkedBytes),
 
 		secondaryIssuers: store.NewBlobTable("secondary_issuers", IDSize).SpillAbove(limits.ParkedBytes),

@@ -41,6 +41,9 @@ type TimerQueue struct {
 	added        []TimerBatch
 	addedIndexes map[receipt.Timestamp]int
 	popped       []byte
+	// A partition only appends to buffered: the argument passed of AddTimer, then the timer.
+	isBuffered bool
+	buffered   []byte
 }
 
 func declareTimerQueue(store *table.Store, name string, resolution time.Duration, batchMemoryBytes, keyMemoryBytes int) TimerQueue {
@@ -60,6 +63,10 @@ func RoundUpTime(value, resolution receipt.Timestamp) receipt.Timestamp {
 
 // AddTimer sets a timer that fires in a later block, whose time is after passed.
 func (q *TimerQueue) AddTimer(passed receipt.Timestamp, kind TimerKind, argument []byte) {
+	if q.isBuffered {
+		q.buffered = append(append(AppendTime(q.buffered, passed), byte(kind), byte(len(argument))), argument...)
+		return
+	}
 	due := RoundUpTime(passed, q.resolution)
 	index, found := q.addedIndexes[due]
 	if !found || len(q.added[index].timers) >= maxTimerBatchSize {
@@ -69,6 +76,16 @@ func (q *TimerQueue) AddTimer(passed receipt.Timestamp, kind TimerKind, argument
 	batch := &q.added[index]
 	batch.timers = append(append(batch.timers, byte(kind), byte(len(argument))), argument...)
 	table.PrefetchSpare(batch.timers)
+}
+
+// mergeTimers sets the timers that a partition has buffered.
+func (q *TimerQueue) mergeTimers(buffered []byte) {
+	for len(buffered) > 0 {
+		timer := buffered[TimeSize:]
+		end := 2 + int(timer[1])
+		q.AddTimer(receipt.Timestamp(binary.BigEndian.Uint64(buffered)), TimerKind(timer[0]), timer[2:end])
+		buffered = timer[end:]
+	}
 }
 
 // flushTimers stores the timers that the block at height has set.

@@ -1,0 +1,39 @@
+package block
+
+import (
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
+	"github.com/tevora-clearing/tessera/internal/replica/table"
+)
+
+// Mark is the extent of a partition's effects at one time, apart from its Output.
+type Mark struct {
+	state                    state.PartitionMark
+	workBytes, ownerKeyCount int
+}
+
+// BeginPartition starts a run of steps in the current phase of parent, with an equal share of its remaining budget.
+func (c *Context) BeginPartition(parent *Context, output Output) {
+	c.ResetPartition()
+	c.Block, c.Output, c.OwnerKeys = parent.Block, output, c.OwnerKeys[:0]
+	c.PhaseWorkBytes, c.workBytes = parent.GetRemainingBudget()/table.PartitionCount, 0
+}
+
+// GetMark takes a partition, between two steps.
+func (c *Context) GetMark() Mark { return Mark{c.State.GetMark(), c.workBytes, len(c.OwnerKeys)} }
+
+// RevertToMark discards the effects of a partition's unfinished step.
+func (c *Context) RevertToMark(mark Mark) {
+	c.State.RevertToMark(mark.state)
+	c.workBytes, c.OwnerKeys = mark.workBytes, c.OwnerKeys[:mark.ownerKeyCount]
+	c.localMessages, c.nextLocalIndex = c.localMessages[:0], 0
+}
+
+// MergePartitions is that of state.State, and also takes over the work and the OwnerKeys of partitions.
+func (c *Context) MergePartitions(partitions []*Context, other table.Task, runParallel func(count int, work func(index int))) {
+	states := make([]*state.State, len(partitions))
+	for index, partition := range partitions {
+		states[index] = partition.State
+		c.workBytes, c.OwnerKeys = c.workBytes+partition.workBytes, append(c.OwnerKeys, partition.OwnerKeys...)
+	}
+	c.State.MergePartitions(states, other, runParallel)
+}

@@ -1,0 +1,107 @@
+package table
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+)
+
+// mergeWindow is the number of buffered writes whose records are prefetched together.
+const mergeWindow = 64
+
+// Task is a function that uses no table but Table.
+type Task struct {
+	Table *Table
+	Run   func()
+	// Cost estimates the work, in table writes. The most expensive task starts first.
+	Cost int
+}
+
+// RunTasks runs tasks concurrently through runParallel, in the open transaction. Their tables must
+// differ. One task may have no Table, and use any table that no other task has. The
+// write digest depends on neither their order nor their timing.
+func (s *Store) RunTasks(tasks []Task, runParallel func(count int, work func(index int))) {
+	s.FinishPrefetches()
+	slices.SortStableFunc(tasks, func(first, second Task) int { return cmp.Compare(second.Cost, first.Cost) })
+	for _, task := range tasks {
+		if task.Table != nil {
+			task.Table.detachWriter()
+		}
+	}
+	runParallel(len(tasks), func(index int) { tasks[index].Run() })
+	var digestSum uint64
+	for _, task := range tasks {
+		if task.Table != nil {
+			digestSum += task.Table.attachWriter(s)
+		}
+	}
+	s.writeBuffer = binary.LittleEndian.AppendUint64(s.writeBuffer, digestSum)
+}
+
+// detachWriter gives the table its own undo log, digest and buffers, until attachWriter.
+func (t *Table) detachWriter() {
+	if t.writer == nil {
+		t.writer = new(Store)
+	}
+	t.writer.copyLookupState(t.store)
+	t.writer.writeHash.Reset()
+	t.beginWrite()
+	t.store = t.writer
+	if t.cold != nil {
+		t.cold.deletions.beginWrite()
+		t.cold.deletions.store = t.writer
+	}
+}
+
+// attachWriter adds the table's changes to the transaction of parent, and returns their digest.
+func (t *Table) attachWriter(parent *Store) uint64 {
+	t.store = parent
+	if t.cold != nil {
+		t.cold.deletions.store = parent
+	}
+	undo := &t.writer.undo
+	parent.undo.changes, parent.undo.data = append(parent.undo.changes, undo.changes...), append(parent.undo.data, undo.data...)
+	undo.changes, undo.data = undo.changes[:0], undo.data[:0]
+	parent.adoptError(t.writer.err)
+	t.writer.flushWrites()
+	return t.writer.writeHash.Sum64()
+}
+
+// ListMergeTasks returns the tasks that apply the buffered writes of partitions, in that order.
+func (s *Store) ListMergeTasks(partitions []*Partition) (tasks []Task) {
+	for _, p := range partitions {
+		s.adoptError(p.err)
+	}
+	for id, t := range s.tables {
+		writeCount := 0
+		for _, p := range partitions {
+			writeCount += len(p.tables[id].buffer.writes)
+		}
+		if writeCount > 0 {
+			tasks = append(tasks, Task{Table: t, Cost: writeCount, Run: func() {
+				for _, p := range partitions {
+					t.applyWrites(p.tables[id].buffer)
+				}
+			}})
+		}
+	}
+	return tasks
+}
+
+func (t *Table) applyWrites(buffer *writeBuffer) {
+	for start := 0; start < len(buffer.writes); start += mergeWindow {
+		end := min(start+mergeWindow, len(buffer.writes))
+		for index := start; index < end; index++ {
+			key, _ := buffer.getWrite(index, t.keySize)
+			t.Prefetch(key)
+		}
+		t.store.FinishPrefetches()
+		for index := start; index < end; index++ {
+			if key, value := buffer.getWrite(index, t.keySize); value != nil {
+				t.Put(key, value)
+			} else {
+				t.Delete(key)
+			}
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package table
+
+const (
+	minWriteBufferBuckets = 64
+	// deletionSize is the valueSize of a buffered deletion.
+	deletionSize = -1
+)
+
+// writeBuffer is a log of one partition's writes to one table, with a chained hash index. The newest
+// write of a bucket is the first in its chain, so a write needs no lookup and the last one can be removed.
+type writeBuffer struct {
+	partition *Partition
+	writes    []bufferedWrite
+	data      []byte // the key and value of each write
+	// buckets holds 1 + the index of a write, or 0. Its size is a power of two.
+	buckets []int32
+}
+
+type bufferedWrite struct {
+	keyHash         uint64
+	offset          int
+	valueSize, next int32
+}
+
+func (b *writeBuffer) reset() {
+	if len(b.writes) > 0 {
+		clear(b.buckets)
+		b.writes, b.data = b.writes[:0], b.data[:0]
+	}
+}
+
+func (b *writeBuffer) getBucket(keyHash uint64) *int32 {
+	return &b.buckets[keyHash&uint64(len(b.buckets)-1)]
+}
+
+// getWrite returns a nil value for a deletion.
+func (b *writeBuffer) getWrite(index, keySize int) (key, value []byte) {
+	write := &b.writes[index]
+	start := write.offset + keySize
+	if end := start + int(write.valueSize); write.valueSize != deletionSize {
+		value = b.data[start:end:end]
+	}
+	return b.data[write.offset:start], value
+}
+
+// findValue returns that of the newest write of key, as getWrite does.
+func (b *writeBuffer) findValue(keyHash uint64, key []byte) (value []byte, isWritten bool) {
+	if len(b.writes) == 0 {
+		return nil, false
+	}
+	for link := *b.getBucket(keyHash); link != 0; link = b.writes[link-1].next {
+		if b.writes[link-1].keyHash != keyHash {
+			continue
+		}
+		if writtenKey, value := b.getWrite(int(link-1), len(key)); areKeysEqual(key, writtenKey) {
+			return value, true
+		}
+	}
+	return nil, false
+}
+
+func (b *writeBuffer) addWrite(keyHash uint64, key, value []byte, isPut bool) {
+	if 2*len(b.writes) >= len(b.buckets) {
+		b.buckets = make([]int32, max(minWriteBufferBuckets, 2*len(b.buckets)))
+		for index := range b.writes {
+			b.linkWrite(index)
+		}
+	}
+	write := bufferedWrite{keyHash: keyHash, offset: len(b.data), valueSize: deletionSize}
+	if isPut {
+		write.valueSize = int32(len(value))
+	}
+	b.writes, b.data = append(b.writes, write), append(append(b.data, key...), value...)
+	PrefetchSpare(b.writes)
+	PrefetchSpare(b.data)
+	b.linkWrite(len(b.writes) - 1)
+	b.partition.journal = append(b.partition.journal, b)
+}
+
+func (b *writeBuffer) linkWrite(index int) {
+	bucket := b.getBucket(b.writes[index].keyHash)
+	b.writes[index].next, *bucket = *bucket, int32(index+1)
+}
+
+func (b *writeBuffer) removeLastWrite() {
+	last := &b.writes[len(b.writes)-1]
+	*b.getBucket(last.keyHash) = last.next
+	b.writes, b.data = b.writes[:len(b.writes)-1], b.data[:last.offset]
+}
