@@ -33,7 +33,7 @@ func ExpectFailure(t *testing.T, expectedOutput string, test func(t *testing.T))
 
 func checkFailure(expectedOutput string, output []byte, exitErr error) error {
 	if exitErr == nil {
-		return fmt.Errorf("the test passed, expected a failure that matches %q; remove ExpectFailure and the README's known issue", expectedOutput)
+		return fmt.Errorf("the test passed, expected a failure that matches %q; remove ExpectFailure and its entry in docs/known-issues.md, upgrading.md or trust-model.md", expectedOutput)
 	}
 	if !regexp.MustCompile(expectedOutput).Match(output) {
 		return fmt.Errorf("the test ended with %w, but its output does not match %q:\n%.4000s", exitErr, expectedOutput, output)
