@@ -79,11 +79,12 @@ func (a application) ExecuteBlock(block *consensus.Block) proof.Header {
 	return a.engine.ExecuteBlock(block, inputs)
 }
 
-func (a application) CanExecuteBlock() bool { return !a.engine.HasUncommittedBlock() }
+func (a application) CanExecuteBlock() bool { return !a.engine.AwaitsCommit() }
 
 func (a application) RevertBlock() { a.engine.RevertBlock() }
 
 func (a application) CommitBlock(block *consensus.Block, certified *proof.CertifiedHeader) (progress consensus.Progress) {
+	a.loop.FinishReads()
 	result, now := a.engine.GetOldestUncommitted(), a.loop.Now()
 	inputs, events := result.Inputs, result.Events
 	a.traceCommit(block, result)

@@ -23,14 +23,13 @@ func (r *Replica) HandleClientRequests(now clock.Reading, client session.Client,
 		refuseOutcomeRequests(from, batch, err)
 		refuseStateRequests(from, batch, err)
 	}
-	// A remainder of the batch retains all of its memory.
-	sizeBytes := batch.SizeVT()
-	if r.loop.IsExecuting() && !r.pool.ReadsTablesOnSubmit() && !r.memoryGuard.ReadsTablesOnAdmission() {
-		// Their signatures are then verified during the execution.
-		r.handleSubmits(from, batch.Submits)
-		batch = &api.RequestBatch{Watches: batch.Watches, Reads: batch.Reads, Queries: batch.Queries}
+	if submits := batch.Submits; r.pool.ReadsTablesOnSubmit() || r.memoryGuard.ReadsTablesOnAdmission() {
+		// The submits retain all memory of the batch.
+		r.loop.RunWithTables(batch.SizeVT(), func() { r.handleSubmits(from, submits) })
+	} else {
+		r.handleSubmits(from, submits)
 	}
-	r.loop.RunWithTables(sizeBytes, func() { r.handleEntries(from, batch) })
+	r.handleOtherEntries(from, batch)
 }
 
 func (r *Replica) handleSubmits(from *session.Session, entries []*api.Submit) {
@@ -39,8 +38,7 @@ func (r *Replica) handleSubmits(from *session.Session, entries []*api.Submit) {
 	}
 }
 
-func (r *Replica) handleEntries(from *session.Session, batch *api.RequestBatch) {
-	r.handleSubmits(from, batch.Submits)
+func (r *Replica) handleOtherEntries(from *session.Session, batch *api.RequestBatch) {
 	r.watches.HandleWatches(from, batch.Watches)
 	for _, entry := range batch.Reads {
 		r.queries.HandleRead(session.Reply{Session: from, Tag: entry.Tag}, entry.ReceiptIds)
@@ -59,10 +57,8 @@ func (r *Replica) handleEntries(from *session.Session, batch *api.RequestBatch) 
 
 // HandleClientClose forgets a client stream. Its submitted requests stay pending.
 func (r *Replica) HandleClientClose(client session.ClientID) {
-	r.loop.RunWithTables(0, func() {
-		r.sessions.CloseSession(client)
-		r.queries.EndSubscription(client)
-	})
+	r.sessions.CloseSession(client)
+	r.queries.EndSubscription(client)
 }
 
 // refuseOutcomeRequests responds to the submits and watches of batch and removes them.

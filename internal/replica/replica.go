@@ -78,6 +78,7 @@ type Replica struct {
 	committedAt, sweepAt, idleSyncAt clock.Instant
 	view                             uint64
 	comparedManifests                manifestPair
+	isInspectionDeferred             bool
 	usedReserveBytes                 int
 	tracedSends                      tracedSends
 	// counters holds those that no component counts.
@@ -90,14 +91,6 @@ func (r *Replica) HandlePeerMessage(now clock.Reading, from proof.ReplicaID, fra
 	if len(frame) == 0 || from == r.config.ID || from.Index >= proof.ReplicaCount {
 		return
 	}
-	if frame[0] == FrameConsensus {
-		r.routeFrame(from, frame)
-		return
-	}
-	r.loop.RunWithTables(len(frame), func() { r.routeFrame(from, frame) })
-}
-
-func (r *Replica) routeFrame(from proof.ReplicaID, frame []byte) {
 	kind, body := frame[0], frame[1:]
 	switch {
 	case r.loop.Err() != nil, r.repair != nil && kind != FrameSnapshot:
@@ -160,26 +153,18 @@ func (r *Replica) Advance(now clock.Reading) (next clock.Instant, err error) {
 		next = r.advanceRepair()
 		return next, r.loop.Err()
 	}
-	if r.loop.DefersEvents() {
-		// The vote that waits for the execution goes ahead of the events that have waited for it.
-		r.tickConsensus()
-	}
-	if r.loop.IsExecuting() {
-		r.pool.StartVerification()
-		return r.core.NextTimer(), r.loop.Err()
-	}
 	r.loop.RunDeferredEvents()
 	r.advanceRecovery()
 	r.tickConsensus()
+	r.loop.DispatchTableWork()
 	if r.loop.Err() != nil {
 		return clock.Never, r.loop.Err()
 	}
 	next = r.advanceComponents()
-	r.loop.StartQueuedExecution()
+	r.loop.DispatchTableWork()
 	return next, r.loop.Err()
 }
 
-// tickConsensus reads the tables only once it has waited for the execute stage.
 func (r *Replica) tickConsensus() {
 	if r.loop.Err() == nil {
 		r.updateLedgerTimer()
@@ -197,13 +182,33 @@ func (r *Replica) advanceComponents() (next clock.Instant) {
 	r.queries.ServeDeferred()
 	r.flushResponses()
 
-	next = min(next, r.loader.Advance(r.core), r.snapshotter.Advance(), r.detector.Advance())
-	r.upgrader.Advance()
-	next = min(next, r.maybeSweep(), r.maybePropose(), r.advanceStorage(), r.diskGuard.Advance(), r.memoryGuard.Advance())
+	next = min(next, r.maybeInspectTables(), r.snapshotter.Advance())
+	next = min(next, r.maybeSweep(), r.maybePropose(), r.advanceStorage(), r.diskGuard.Advance())
 	r.maybeAdmitArrivals()
 	r.watches.StartLookups()
 	r.flushResponses()
 	return min(next, r.pool.NextAdmissionTime(), r.queries.NextServeTime(), r.core.NextTimer())
+}
+
+// maybeInspectTables advances the components that read the tables, now or before the next execution.
+func (r *Replica) maybeInspectTables() clock.Instant {
+	if !r.loop.IsExecuting() {
+		return r.inspectTables()
+	}
+	if !r.isInspectionDeferred {
+		r.isInspectionDeferred = true
+		r.loop.RunWithTables(0, func() {
+			r.isInspectionDeferred = false
+			r.inspectTables()
+		})
+	}
+	return clock.Never // The end of the execution causes the next Advance.
+}
+
+func (r *Replica) inspectTables() clock.Instant {
+	next := min(r.loader.Advance(r.core), r.detector.Advance(), r.memoryGuard.Advance())
+	r.upgrader.Advance()
+	return next
 }
 
 // followView hands pending input to the leader of a new view.
@@ -247,7 +252,7 @@ func (r *Replica) isFirstBlockTimeSuspect() bool {
 func (r *Replica) advanceStorage() clock.Instant {
 	work := r.store.NextTask()
 	if work != nil {
-		r.loop.RunInBackground(work, func() {})
+		r.loop.RunWithoutTables(work, func() {})
 	}
 	if r.loop.Now() >= r.idleSyncAt {
 		if r.core.HasBusyStage() {

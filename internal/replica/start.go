@@ -116,6 +116,7 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 		return err
 	}
 	r.core = core
+	committed := committedLedger{state, r.engine}
 	r.watches = watch.NewSet(r.loop, r.engine, state, r.engine.Channels(), r.store, r.isCopyingHistory)
 	r.memoryGuard = memoryguard.New(r.loop, memoryguard.Config{
 		Ledger: state, ListLedgers: config.Keyring.RemainingLedgers,
@@ -134,10 +135,10 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 		Requests: r.pool, Deliveries: r.endpoint, IsLeader: core.IsLeader, FullDeliveryBytes: config.Options.Channel.DeliveryBytes,
 	})
 	r.upgrader = upgrade.New(r.loop, upgrade.Config{
-		NeedsUpgrade: r.engine.NeedsUpgrade, Ledger: state, Store: r.store, SubmitPayload: r.pool.SubmitPayload, IsCopyingHistory: r.isCopyingHistory,
+		NeedsUpgrade: r.engine.NeedsUpgrade, Ledger: committed, Store: r.store, SubmitPayload: r.pool.SubmitPayload, IsCopyingHistory: r.isCopyingHistory,
 	})
 	r.detector = detection.New(r.loop, detection.Config{
-		Engine: r.engine, Ledger: state, Channels: r.endpoint, Store: r.store, Heads: r.heads, Keyring: config.Keyring, Signer: config.Signer,
+		Engine: r.engine, Ledger: committed, Channels: r.endpoint, Store: r.store, Heads: r.heads, Keyring: config.Keyring, Signer: config.Signer,
 		VerifyAuditor: config.VerifyAuditor, ConfirmedTime: config.ConfirmedTime, SubmitPayload: r.pool.SubmitPayload,
 		HandleOwnCertificate: func(certified proof.CertifiedHeader) { core.HandleCertificate(r.loop.Reading(), certified) },
 		FrameKind:            FrameDetection, Options: config.Options.Detection,

@@ -57,9 +57,8 @@ type Status struct {
 	Channel   channel.Counters   `json:"-"`
 }
 
-// Status returns the current status in constant time, once the execute stage is idle.
+// Status returns the current status in constant time.
 func (r *Replica) Status() Status {
-	r.loop.WaitForExecution()
 	status := Status{
 		Ready: true, Leader: r.core.IsLeader(), Recovering: r.core.IsRecovering(), View: r.core.View(),
 		Height: r.engine.CommittedHeight(), BlockTime: r.engine.CommittedTime(),
@@ -112,8 +111,7 @@ func (r *Replica) checkBlockTime() error {
 // Committed returns the certified header of the last committed block, or the zero value at genesis.
 func (r *Replica) Committed() proof.CertifiedHeader { return r.engine.Committed() }
 
-// Statistics are the sizes that metrics export. They may include the effects of
-// one uncommitted block.
+// Statistics are the sizes of the committed state that metrics export.
 type Statistics struct {
 	Records           ledger.RecordCounts
 	Channels          []api.ChannelBacklog
@@ -124,11 +122,11 @@ type Statistics struct {
 
 // Statistics returns the current sizes, in time linear in the number of ledgers.
 func (r *Replica) Statistics() Statistics {
-	r.loop.WaitForExecution()
+	summary := r.engine.CommittedSummary()
 	return Statistics{
-		Records: r.engine.Ledger().CountRecords(), Channels: r.queries.ListChannelBacklogs(),
-		FaultyLedgerCount: r.engine.Ledger().FaultyLedgers().Len(), SnapshotHeight: r.store.SnapshotHeight(),
-		RequireConfirmed: r.engine.Ledger().Policy().RequireConfirmed,
+		Records: summary.Records, Channels: r.queries.ListChannelBacklogs(),
+		FaultyLedgerCount: summary.Faulty.Len(), SnapshotHeight: r.store.SnapshotHeight(),
+		RequireConfirmed: summary.Policy.RequireConfirmed,
 	}
 }
 

@@ -57,10 +57,11 @@ type Engine interface {
 	CommittedHeight() uint64
 	CommittedTime() receipt.Timestamp
 	NextBlockTime() receipt.Timestamp
-	HasUncommittedBlock() bool
+	GetReadPoint() *eventloop.ReadPoint
 }
 
-// Ledger is the state that the Detector inspects.
+// Ledger is the state that the Detector inspects. The manifest and the sets of ledgers are the committed
+// ones. The other methods need the tables, which may hold uncommitted blocks.
 type Ledger interface {
 	resolver.Registry
 	Manifest() *proof.Manifest
@@ -132,6 +133,8 @@ type Detector struct {
 	submittedAt     clock.Instant
 	headExchange    *heads.Exchange
 	archivedHeads   archivedHeads
+	// readPoint is that of the tables during inspectState, and a committed one otherwise.
+	readPoint *eventloop.ReadPoint
 }
 
 // New returns a Detector that knows the other ledgers' headers in the latest blocks.
@@ -139,7 +142,7 @@ func New(loop *eventloop.Loop, config Config) *Detector {
 	d := &Detector{
 		loop: loop, config: config, faulty: config.Ledger.FaultyLedgers(), quotas: map[label.LedgerID]deliveryQuota{},
 		accusations: map[label.LedgerID]proof.Accusation{}, refusedForwards: map[forwardID]bool{},
-		archive:      newResolverArchive(config.Keyring, config.Store),
+		archive: newResolverArchive(config.Keyring, config.Store), readPoint: new(eventloop.ReadPoint),
 		headExchange: heads.NewExchange(loop, config.Heads, config.Keyring, []byte{config.FrameKind, componentHeads}),
 	}
 	d.learnRetirements()
@@ -216,11 +219,16 @@ func (d *Detector) HandleCommit(deliveries []*proof.Delivery) {
 		d.gossip.ObserveDelivery(delivery)
 	}
 	d.resolver.HandleCommit()
-	d.inspectCommittedState()
+	// No execution runs at the commit of a block that changes the faulty or retired ledgers.
+	if !d.loop.IsExecuting() {
+		d.inspectState()
+	}
 }
 
-// inspectCommittedState needs tables without an executed block. It returns when to call it again.
-func (d *Detector) inspectCommittedState() clock.Instant {
+// inspectState needs the tables. It returns when to call it again.
+func (d *Detector) inspectState() clock.Instant {
+	defer func(committed *eventloop.ReadPoint) { d.readPoint = committed }(d.readPoint)
+	d.readPoint = d.config.Engine.GetReadPoint()
 	for accused := range d.config.Ledger.FaultyLedgers().Subtract(d.faulty).All() {
 		d.faulty.Add(accused)
 		delete(d.accusations, accused)
@@ -257,12 +265,9 @@ func (d *Detector) learnRetirements() {
 	}
 }
 
-// Advance sends and submits what is due, and returns when to call it again.
+// Advance sends and submits what is due, and returns when to call it again. It needs the tables.
 func (d *Detector) Advance() clock.Instant {
-	next := d.gossip.Advance(d.loop.Reading())
-	if !d.config.Engine.HasUncommittedBlock() {
-		next = min(next, d.inspectCommittedState())
-	}
+	next := min(d.gossip.Advance(d.loop.Reading()), d.inspectState())
 	// The gossip timer causes this call often enough.
 	if d.loop.Now().Sub(d.submittedAt) < resubmitInterval {
 		return next

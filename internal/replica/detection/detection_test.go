@@ -2,12 +2,14 @@ package detection
 
 import (
 	"bytes"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/heads"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/faults"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/issuer"
@@ -25,19 +27,20 @@ const ledgerCount = 4
 
 // fakeState is the Engine, Ledger and Channels of a ledger without parked steps or challenges.
 type fakeState struct {
-	faultyByteCount     int
-	height              uint64
-	hasUncommittedBlock bool
-	manifest            *proof.Manifest
-	faulty              label.Set
+	faultyByteCount int
+	height          uint64
+	readPoint       eventloop.ReadPoint
+	challenges      []*faults.OpenChallenge
+	manifest        *proof.Manifest
+	faulty          label.Set
 	// forwarded holds the accusations that each sender has forwarded.
 	forwarded [ledgerCount][]faults.Fault
 }
 
-func (s *fakeState) CommittedHeight() uint64   { return s.height }
-func (s *fakeState) HasUncommittedBlock() bool { return s.hasUncommittedBlock }
-func (s *fakeState) Manifest() *proof.Manifest { return s.manifest }
-func (s *fakeState) FaultyLedgers() label.Set  { return s.faulty }
+func (s *fakeState) CommittedHeight() uint64            { return s.height }
+func (s *fakeState) GetReadPoint() *eventloop.ReadPoint { return &s.readPoint }
+func (s *fakeState) Manifest() *proof.Manifest          { return s.manifest }
+func (s *fakeState) FaultyLedgers() label.Set           { return s.faulty }
 
 func (s *fakeState) ScanForwardedFaults(visit func(label.LedgerID, faults.Fault) bool) {
 	for sender, faults := range s.forwarded {
@@ -47,16 +50,16 @@ func (s *fakeState) ScanForwardedFaults(visit func(label.LedgerID, faults.Fault)
 	}
 }
 
-func (*fakeState) CommittedTime() receipt.Timestamp        { return 0 }
-func (*fakeState) NextBlockTime() receipt.Timestamp        { return 0 }
-func (*fakeState) DisputedLedgers() label.Set              { return label.Set{} }
-func (*fakeState) RetiredLedgers() label.Set               { return label.Set{} }
-func (*fakeState) GetRetirement(label.LedgerID) []byte     { return nil }
-func (*fakeState) ListChallenges() []*faults.OpenChallenge { return nil }
-func (*fakeState) ListSecondSpends() []issuer.ParkedStep   { return nil }
-func (*fakeState) ListHeadBlocks() []uint64                { return nil }
-func (*fakeState) ListPeerHeights() []uint64               { return nil }
-func (*fakeState) OldestPending() (clock.Instant, bool)    { return 0, false }
+func (*fakeState) CommittedTime() receipt.Timestamp          { return 0 }
+func (*fakeState) NextBlockTime() receipt.Timestamp          { return 0 }
+func (*fakeState) DisputedLedgers() label.Set                { return label.Set{} }
+func (*fakeState) RetiredLedgers() label.Set                 { return label.Set{} }
+func (*fakeState) GetRetirement(label.LedgerID) []byte       { return nil }
+func (s *fakeState) ListChallenges() []*faults.OpenChallenge { return s.challenges }
+func (*fakeState) ListSecondSpends() []issuer.ParkedStep     { return nil }
+func (*fakeState) ListHeadBlocks() []uint64                  { return nil }
+func (*fakeState) ListPeerHeights() []uint64                 { return nil }
+func (*fakeState) OldestPending() (clock.Instant, bool)      { return 0, false }
 
 func (*fakeState) ScanParkedSteps(uint64, func(issuer.ParkedStep) bool) (uint64, bool) {
 	return 0, true
@@ -139,13 +142,28 @@ func TestAccusationIsResubmittedUntilItIsCommitted(t *testing.T) {
 	f.expectAccusedAfter(resubmitInterval / 2)
 	f.expectAccusedAfter(resubmitInterval/2, accused)
 
-	// An executed block can still be rolled back.
-	f.faulty, f.hasUncommittedBlock = label.NewSet(accused), true
-	f.expectAccusedAfter(resubmitInterval, accused)
-	f.hasUncommittedBlock = false
+	f.faulty = label.NewSet(accused)
 	f.expectAccusedAfter(resubmitInterval)
 	if faulty := f.detector.FaultyLedgers(); faulty != f.faulty {
 		t.Errorf("FaultyLedgers is %v, expected %v", faulty, f.faulty)
+	}
+}
+
+func TestChallengeIsSentOnlyAfterItsBlockCommits(t *testing.T) {
+	for isCommitted, expected := range map[bool]int{true: proof.ReplicaCount, false: 0} {
+		f := newFixture(t)
+		countChallenges := func() int {
+			return len(slices.DeleteFunc(slices.Clone(f.host.Frames), func(frame looptest.Frame) bool { return frame.Bytes[1] != componentChallenges }))
+		}
+		f.challenges, f.readPoint = []*faults.OpenChallenge{{}}, *eventloop.NewPendingReadPoint(1, 0)
+		f.advanceTime(time.Minute)
+		if actual := countChallenges(); actual != 0 {
+			t.Fatalf("sent %d challenges before the commit, expected 0", actual)
+		}
+		f.readPoint.Resolve(isCommitted)
+		if actual := countChallenges(); actual != expected {
+			t.Errorf("sent %d challenges with isCommitted %t, expected %d", actual, isCommitted, expected)
+		}
 	}
 }
 

@@ -14,8 +14,18 @@ import (
 // host implements gossip.Host, resolver.Host and resolver.ChallengeHost.
 type host struct{ *Detector }
 
+// publish calls effect once the state that caused it has committed. After a revert, the caller's retry replaces it.
+func (h host) publish(effect func()) {
+	h.readPoint.AfterCommit(func(isCommitted bool) {
+		if isCommitted {
+			effect()
+		}
+	})
+}
+
 func (h host) sendFrame(to proof.ReplicaID, component byte, encoded []byte) {
-	h.loop.Send(to, append([]byte{h.config.FrameKind, component}, encoded...))
+	frame := append([]byte{h.config.FrameKind, component}, encoded...)
+	h.publish(func() { h.loop.Send(to, frame) })
 }
 
 func (h host) SendGossip(to proof.ReplicaID, encoded []byte) {
@@ -40,18 +50,21 @@ func (h host) IsBacklogged() bool {
 func (h host) SubmitAccusation(accusation proof.Accusation) { h.submitAccusation(accusation) }
 
 func (h host) SubmitPayload(kind message.RequestKind, payload []byte) {
-	h.config.SubmitPayload(kind, payload)
+	h.publish(func() { h.config.SubmitPayload(kind, payload) })
 }
 
 func (h host) HandleOwnCertificate(certified proof.CertifiedHeader) {
 	h.config.HandleOwnCertificate(certified)
 }
 
+// RunInBackground delays work until the archive has the blocks that the tables reflect.
 func (h host) RunInBackground(work, done func()) {
-	h.loop.RunInBackground(work, func() {
-		if h.loop.Err() == nil {
-			done()
-		}
+	h.readPoint.AfterCommit(func(bool) {
+		h.loop.RunWithoutTables(work, func() {
+			if h.loop.Err() == nil {
+				done()
+			}
+		})
 	})
 }
 

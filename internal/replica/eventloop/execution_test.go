@@ -27,23 +27,50 @@ func TestEventsWaitForTheExecutionInOrder(t *testing.T) {
 	loop := host.Loop
 	loop.RunInBackground(func() {}, recorder.newEvent("result"))
 	loop.RunWithoutTables(func() {}, recorder.newEvent("result without tables"))
-	loop.StartTask(eventloop.NewTask(eventloop.ExecuteStage, recorder.newEvent("execution")))
 	loop.RunWithTables(0, recorder.newEvent("before the start"))
-	loop.StartQueuedExecution()
+	loop.StartTask(eventloop.NewTask(eventloop.ExecuteStage, recorder.newEvent("execution")))
 	loop.RunWithTables(0, recorder.newEvent("during the execution"))
 	host.FinishTasks()
 	loop.RunWithTables(0, recorder.newEvent("after the execution"))
 	recorder.expectEvents(t, "before the start", "result without tables", "execution")
 
-	loop.RunDeferredEvents()
+	loop.StartTask(eventloop.NewTask(eventloop.ExecuteStage, recorder.newEvent("next execution")))
+	host.FinishTasks()
+	loop.DispatchTableWork()
+	host.FinishTasks()
 	loop.RunWithTables(0, recorder.newEvent("last"))
-	recorder.expectEvents(t, "during the execution", "result", "after the execution", "last")
+	recorder.expectEvents(t, "during the execution", "result", "after the execution", "next execution", "last")
+}
+
+func TestReadsRunBetweenTwoExecutions(t *testing.T) {
+	host, recorder := looptest.NewHost(), new(eventRecorder)
+	loop := host.Loop
+	readTables := func(name string) { loop.ReadTables(recorder.newEvent("read "+name), recorder.newEvent("done "+name)) }
+	readTables("1")
+	loop.StartTask(eventloop.NewTask(eventloop.ExecuteStage, recorder.newEvent("first")))
+	readTables("2")
+	host.FinishTasks()
+	readTables("3")
+	recorder.expectEvents(t, "read 1", "done 1", "first")
+
+	// The loop overtakes both threads, as consensus does when it waits for a task.
+	second := eventloop.NewTask(eventloop.ExecuteStage, recorder.newEvent("second"))
+	loop.StartTask(second)
+	readTables("4")
+	loop.FinishReads()
+	recorder.expectEvents(t)
+	second.Wait()
+	loop.FinishReads()
+	recorder.expectEvents(t, "read 2", "read 3", "second", "done 2", "done 3")
+
+	host.FinishTasks()
+	loop.DispatchTableWork()
+	recorder.expectEvents(t, "read 4", "done 4")
 }
 
 func TestTooManyDeferredBytesWaitForTheExecution(t *testing.T) {
 	host, recorder := looptest.NewHost(), new(eventRecorder)
 	host.Loop.StartTask(eventloop.NewTask(eventloop.ExecuteStage, recorder.newEvent("execution")))
-	host.Loop.StartQueuedExecution()
 	host.Loop.RunWithTables(10<<20, func() {})
 	recorder.expectEvents(t)
 	host.Loop.RunWithTables(10<<20, func() {})

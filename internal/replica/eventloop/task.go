@@ -44,10 +44,10 @@ func (t *Task) Wait() {
 // IsDone reports whether the event loop may use the results of the work.
 func (t *Task) IsDone() bool { return t.isDone }
 
-// StartTask runs task on another thread. Its end is an event. A task of the execute stage waits for StartQueuedExecution.
+// StartTask runs task on another thread. Its end is an event. A task of the execute stage may wait for DispatchTableWork.
 func (l *Loop) StartTask(task *Task) {
 	if task.Stage == ExecuteStage {
-		l.execution.queued = task
+		l.scheduleExecution(task)
 		return
 	}
 	l.runOnStage(task)

@@ -2,6 +2,7 @@ package execution
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,6 +45,44 @@ func TestRevertedBlockReplaysToTheSameHeader(t *testing.T) {
 	result := engine.ReplayBlock(block, engine.PreparePayload(block.Payload), &proof.CertifiedHeader{Header: header})
 	if engine.loop.Err() != nil || engine.CommittedHeight() != 1 || len(result.Events.List) != 1 {
 		t.Errorf("committed height is %d with error %v, expected 1 with one event", engine.CommittedHeight(), engine.loop.Err())
+	}
+}
+
+func TestWindowGivesTheHeadersOfSingleBlocks(t *testing.T) {
+	subject, reference := newTestEngine(t), newTestEngine(t)
+	executeBlock := func(engine *Engine, height uint64, offset time.Duration) proof.Header {
+		block := newReadBlock()
+		block.Height, block.Time = height, block.Time.Add(offset)
+		return engine.ExecuteBlock(block, engine.DecodePayload(block.Payload))
+	}
+	commitBlock := func(engine *Engine, header proof.Header) {
+		engine.GetOldestUncommitted().Events.SetCertifiedHeader(&proof.CertifiedHeader{Header: header})
+		engine.CommitBlock()
+	}
+	headers := []proof.Header{executeBlock(subject, 1, 0)}
+	if !subject.AwaitsCommit() {
+		t.Error("AwaitsCommit is false after the block that sets the rules version, expected true")
+	}
+	commitBlock(subject, headers[0])
+	headers = append(headers, executeBlock(subject, 2, 0))
+	executeBlock(subject, 3, time.Millisecond)
+	executeBlock(subject, 4, time.Millisecond)
+	var outcomes []bool
+	subject.GetReadPoint().AfterCommit(func(isCommitted bool) { outcomes = append(outcomes, isCommitted) })
+	commitBlock(subject, headers[1])
+	subject.RevertBlock()
+	subject.RevertBlock()
+	headers = append(headers, executeBlock(subject, 3, 0), executeBlock(subject, 4, 0))
+	if !slices.Equal(outcomes, []bool{false}) || subject.AwaitsCommit() || subject.CommittedSummary().Header != headers[1] {
+		t.Errorf("outcomes are %v, AwaitsCommit %t and the summary's height %d, expected one revert, false and 2",
+			outcomes, subject.AwaitsCommit(), subject.CommittedSummary().Header.Height)
+	}
+	for _, actual := range headers {
+		expected := executeBlock(reference, actual.Height, 0)
+		if actual != expected {
+			t.Fatalf("the header is %+v, expected %+v", actual, expected)
+		}
+		commitBlock(reference, expected)
 	}
 }
 

@@ -1,6 +1,8 @@
 package execution
 
 import (
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/issuer"
 	"github.com/tevora-clearing/tessera/internal/replica/legacy"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -23,6 +25,8 @@ type Summary struct {
 	NextTimer receipt.Timestamp
 	// OldestNeededHeight is that of ledger.Ledger.
 	OldestNeededHeight uint64
+	Records            ledger.RecordCounts
+	WarrantMigration   issuer.WarrantMigration
 	// StateBytes is table.Store.SizeBytes. LogBytes is the total size of all blocks and their events.
 	StateBytes, LogBytes int64
 }
@@ -37,6 +41,7 @@ func (e *Engine) summarizeState(header *proof.Header, rulesVersion uint8) *Summa
 		Header: *header, RulesVersion: rulesVersion, KeyEpoch: e.ledger.KeyEpoch(), Manifest: e.ledger.Manifest(), Policy: e.ledger.Policy(),
 		Faulty: e.ledger.FaultyLedgers(), Disputed: e.ledger.DisputedLedgers(), Retired: e.ledger.RetiredLedgers(),
 		NextTimer: header.Time, OldestNeededHeight: e.ledger.OldestNeededHeight(), StateBytes: e.tables.SizeBytes(), LogBytes: e.readLogBytes(),
+		Records: e.ledger.CountRecords(), WarrantMigration: e.ledger.GetWarrantMigration(),
 	}
 	if !summary.needsUpgrade() {
 		summary.NextTimer = min(e.ledger.NextTimer(), e.channels.GetNextHeartbeatTime(header.Time))

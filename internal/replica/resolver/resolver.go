@@ -53,7 +53,7 @@ type Host interface {
 	RunInBackground(work, done func())
 }
 
-// Registry is the committed state that a Resolver reads. *ledger.Ledger implements it.
+// Registry is the state that a Resolver reads. *ledger.Ledger implements it.
 type Registry interface {
 	ScanParkedSteps(cursor uint64, visit func(issuer.ParkedStep) bool) (next uint64, done bool)
 	ScanSpilledSteps(afterKey []byte, visit func(issuer.ParkedStep) bool) (done bool)

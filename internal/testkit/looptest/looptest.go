@@ -115,7 +115,7 @@ func (c *Client) ExpectError(t *testing.T, expected api.ErrorCode) {
 func (h *Host) StartExecution() (finish func()) {
 	earlierTasks := h.TakeTasks()
 	h.Loop.StartTask(eventloop.NewTask(eventloop.ExecuteStage, func() {}))
-	h.Loop.StartQueuedExecution()
+	h.Loop.DispatchTableWork()
 	finishTask := h.TakeTasks()[0]
 	h.tasks = earlierTasks
 	return func() {
