@@ -156,8 +156,9 @@ func (r *Replica) isCopyingHistory() bool {
 	return isCopying
 }
 
-// Close releases the replica's memory. Background work must have ended.
+// Close releases the replica's memory. Background work other than an execution must have ended.
 func (r *Replica) Close() {
+	r.loop.WaitForExecution()
 	r.snapshotter.Close()
 	r.loader.Close()
 	r.engine.Close()

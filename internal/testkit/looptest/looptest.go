@@ -120,6 +120,6 @@ func (h *Host) StartExecution() (finish func()) {
 	h.tasks = earlierTasks
 	return func() {
 		finishTask()
-		h.Loop.RunDeferredEvents()
+		h.Loop.DispatchTableWork()
 	}
 }
