@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"math/bits"
 	"math/rand/v2"
 	"strings"
 	"time"
@@ -109,13 +108,13 @@ func (c *Client) restartOutdatedStreams() {
 
 func (s *session) setStreamError(replica *stream, err error) {
 	if err != nil && replica.err == nil {
-		s.machine.Suspect = replica.id.Index
+		s.machine.SuspectReplica(replica.id.Index)
 	}
 	s.fatalError = s.checkNotRetired()
 	replica.err = cmp.Or(s.fatalError, err)
 	s.maybeSendFirstReport()
 	if refusing := s.listFailedReplicas(ErrUnauthenticated); refusing.HasHonestReplica() {
-		s.fatalError = s.streams[bits.TrailingZeros8(uint8(refusing))].err
+		s.fatalError = s.streams[refusing.First()].err
 	}
 	if s.isUnreachable() {
 		s.isReady.Store(false)

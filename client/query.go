@@ -159,7 +159,7 @@ func (s *session) suspectFirst(slowReplicas []*stream) {
 	if len(slowReplicas) > 0 {
 		s.lock()
 		defer s.unlock()
-		s.machine.Suspect = slowReplicas[0].id.Index
+		s.machine.SuspectReplica(slowReplicas[0].id.Index)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -117,6 +116,10 @@ type readBatch struct {
 	lastError  error
 	sentAt     time.Duration
 	needsSpare bool
+	// isProbe means that the spare has the batch only because of tracking.Machine.TakeReadProbe.
+	isProbe bool
+	// omitted has the replicas that were sent the batch, and were not in the quorum of a resolved entry.
+	omitted tracking.ReplicaSet
 	// lastLatency is that of the latest answer.
 	lastLatency time.Duration
 	// inFlightCount is that of the session's read window just after the batch was sent.
@@ -189,7 +192,7 @@ func (c *Client) startRead(ledger label.LedgerID, ids []receipt.ID, call *readCa
 	if len(ids) >= bulkReadCount {
 		s.scheduleFlush(0)
 	}
-	s.scheduleFlush(s.machine.Pacer.GetLinger())
+	s.scheduleBatchFlush(s.machine.Pacer.GetLinger())
 }
 
 // admitBulkReads queues what the read window leaves to basketReads and bulkReads, but at least half of its
@@ -237,6 +240,7 @@ func (s *session) sendQueuedReads() {
 			batch.needsSpare = batch.needsSpare || entry.roundCount >= maxMismatches
 			batch.backoffCount = max(batch.backoffCount, entry.backoffCount)
 		}
+		batch.isProbe = !batch.needsSpare && s.machine.TakeReadProbe()
 		batch.request = &api.Read{Tag: s.allocateTag(), ReceiptIds: ids}
 		s.readBatches[batch.request.Tag] = batch
 		s.scheduleTick()
@@ -300,9 +304,9 @@ func (s *session) advanceReadBatch(batch *readBatch) {
 		s.endReadBatch(batch)
 		return
 	}
-	needsSpare := isLate || batch.failed != 0 || batch.needsSpare
+	needsSpare, spare := isLate || batch.failed != 0 || batch.needsSpare || batch.isProbe, s.machine.GetReadSpare()
 	for _, replica := range s.streams {
-		if (batch.sent | responded).Contains(replica.id.Index) || replica == s.getSpare() && !needsSpare {
+		if (batch.sent | responded).Contains(replica.id.Index) || replica.id.Index == spare && !needsSpare {
 			continue
 		}
 		if s.queueEntry(replica, batch.request, 0) {
@@ -317,6 +321,9 @@ func (s *session) handleReadResponse(replica *stream, tag uint64, views [][]byte
 		return
 	}
 	if len(views) == len(batch.entries) {
+		if batch.answered.Len() == proof.QuorumSize-1 {
+			s.machine.RecordReadQuorum(replica.id.Index, s.now-batch.sentAt, batch.lastLatency)
+		}
 		batch.answers[replica.id.Index], batch.lastLatency = views, s.now-batch.sentAt
 		// The last answer of the quorum could be a liar's, who would inflate the estimate.
 		batch.answered.Add(replica.id.Index)
@@ -352,9 +359,7 @@ func (s *session) resolveReads(batch *readBatch) bool {
 			isComplete = false
 			continue
 		}
-		if others := batch.sent &^ agreeing; others != 0 {
-			s.machine.Suspect = uint8(bits.TrailingZeros8(uint8(others)))
-		}
+		batch.omitted |= batch.sent &^ agreeing
 		reader := codec.NewReader(encoded)
 		reader.Advance(entry.getView().DecodeAt(reader.Position()))
 		if err := reader.Finish(); err != nil {
@@ -419,6 +424,9 @@ func (s *session) failRead(call *readCall, err error) {
 // endReadBatch fails or retries the unresolved entries of batch.
 func (s *session) endReadBatch(batch *readBatch) {
 	delete(s.readBatches, batch.request.Tag)
+	if batch.omitted.Len() == 1 {
+		s.machine.RecordOmittedReader(batch.omitted.First(), batch.isProbe)
+	}
 	s.failCanceledReads(batch.entries, batch.lastError)
 	var overdue []readEntry
 	for _, entry := range batch.entries {

@@ -21,8 +21,9 @@ const (
 	// maxQueuedBytes bounds the unsent entries of one stream. Further entries wait
 	// for the next tick.
 	maxQueuedBytes = api.MaxRequestBatchBytes / 2
-	// A queue of fullBatchBytes gains nothing from more than the least linger.
-	fullBatchBytes = 64 << 10
+	// A queue of fullBatchBytes, or fullBatchEntries in all queues of a session, gain nothing from more than the least linger.
+	fullBatchBytes   = 64 << 10
+	fullBatchEntries = 128
 )
 
 // clockOrigin is what the times in a session are measured from. It makes time 0 long ago.
@@ -71,12 +72,13 @@ type session struct {
 	refreshedAt  time.Duration
 	faultReports faultReports
 
-	tickScheduled bool
-	flushTimer    *time.Timer // nil unless a flush is scheduled
-	flushInterval time.Duration
-	flushedAt     time.Duration
-	scannedAt     time.Duration
-	createdAt     time.Duration
+	tickScheduled  bool
+	flushTimer     *time.Timer // nil unless a flush is scheduled
+	flushInterval  time.Duration
+	flushedAt      time.Duration
+	unflushedCount int
+	scannedAt      time.Duration
+	createdAt      time.Duration
 }
 
 func newSession(client *Client, ledger label.LedgerID) *session {
@@ -149,8 +151,17 @@ func (s *session) queueEntry(replica *stream, entry api.RequestEntry, linger tim
 	if len(replica.queued) >= fullBatchBytes {
 		linger = min(linger, s.client.linger)
 	}
-	s.scheduleFlush(linger)
+	s.scheduleBatchFlush(linger)
 	return true
+}
+
+// scheduleBatchFlush is scheduleFlush for one more entry or read.
+func (s *session) scheduleBatchFlush(linger time.Duration) {
+	s.unflushedCount++
+	if s.unflushedCount >= fullBatchEntries {
+		linger = min(linger, s.client.linger)
+	}
+	s.scheduleFlush(linger)
 }
 
 // scheduleFlush makes the next flush follow the last one within interval, and so
@@ -175,7 +186,7 @@ func (s *session) flush() {
 	s.lock()
 	defer s.unlock()
 	s.sendQueuedReads()
-	s.flushTimer, s.flushedAt = nil, s.now
+	s.flushTimer, s.flushedAt, s.unflushedCount = nil, s.now, 0
 	s.machine.Pacer.ExpireEstimates(s.now)
 	for _, replica := range s.streams {
 		if len(replica.queued) > 0 {

@@ -36,8 +36,6 @@ type Host interface {
 // Machine tracks the operations of one client at one ledger. It is not safe for concurrent use.
 type Machine struct {
 	Pacer Pacer
-	// Suspect is the replica that was last slow or wrong. It is asked last.
-	Suspect uint8
 	// IsLedgerDown makes the next scans apply each Operation.CancelsOnOutage.
 	IsLedgerDown bool
 
@@ -48,7 +46,11 @@ type Machine struct {
 	trackers trackerTable
 	replicas [proof.ReplicaCount]replicaState
 	view     uint64
-	sample   watcherSample
+	// suspect is the replica that was last slow or wrong, at suspectedAt. It is asked last.
+	suspect     uint8
+	suspectedAt time.Duration
+	sample      watcherSample
+	readers     readerState
 	// faulty and retired are the arguments of SetExcludedLedgers.
 	faulty, retired label.Set
 	// submitEntry and watchEntry are the scratch space of sendTracker.
@@ -60,6 +62,10 @@ type Machine struct {
 type replicaState struct {
 	view      uint64        // as claimed by the replica
 	decidedAt time.Duration // when the replica last reported a decision
+	// respondedAt is the time of its last response of any kind.
+	respondedAt time.Duration
+	// hasWatches is set if it was sent a watch since moveWatches last ran for it.
+	hasWatches bool
 	// latestAcceptedStart is the start time of the last request that the replica accepted.
 	latestAcceptedStart time.Duration
 }
@@ -67,7 +73,7 @@ type replicaState struct {
 // NewMachine returns a Machine without operations. seed selects the jitter of its retries.
 func NewMachine(host Host, ledger label.LedgerID, minLinger time.Duration, seed uint64) *Machine {
 	return &Machine{
-		Pacer: Pacer{minLinger: minLinger}, Suspect: proof.ReplicaCount - 1, host: host, ledger: ledger,
+		Pacer: Pacer{minLinger: minLinger}, suspect: proof.ReplicaCount - 1, host: host, ledger: ledger,
 		random: rand.New(rand.NewPCG(seed, 0)), trackers: trackerTable{pages: map[uint64]*trackerPage{}},
 	}
 }
@@ -141,9 +147,10 @@ func (m *Machine) HandleDisconnect(replica uint8) {
 	})
 }
 
-// LearnView adopts the highest view that an honest replica must have reached. It reports
-// whether view is higher still, in which case the host should get the other replicas' views.
+// LearnView takes the view of each response batch, and adopts the highest that an honest replica must have reached.
+// It reports whether view is higher still, in which case the host should get the other replicas' views.
 func (m *Machine) LearnView(replica uint8, view uint64) (isUnconfirmed bool) {
+	m.replicas[replica].respondedAt = m.now
 	if view != m.replicas[replica].view {
 		m.replicas[replica].view = view
 		var views [proof.ReplicaCount]uint64
@@ -153,6 +160,7 @@ func (m *Machine) LearnView(replica uint8, view uint64) (isUnconfirmed bool) {
 		slices.Sort(views[:])
 		m.enterView(views[proof.ReplicaCount-1-proof.MaxFaultyReplicas])
 	}
+	m.maybeMoveWatches()
 	return view > m.view
 }
 
@@ -165,7 +173,7 @@ func (m *Machine) enterView(view uint64) {
 	if leader == previous {
 		return
 	}
-	m.Suspect = previous
+	m.SuspectReplica(previous)
 	m.scanTrackers(maxTime, func(t *tracker) {
 		if !t.isWatch && t.accepted == 0 && t.sent.Contains(previous) && !t.sent.Contains(leader) {
 			t.startedAt = m.now
@@ -177,21 +185,25 @@ func (m *Machine) enterView(view uint64) {
 // GetLeader returns the replica that gets a request first.
 func (m *Machine) GetLeader() uint8 { return proof.LeaderIndex(m.view) }
 
-// GetSpare returns the replica that is asked only when another one fails.
-func (m *Machine) GetSpare() uint8 {
+// SuspectReplica makes replica the last choice of watches, queries and reads, unless the previous suspect has been
+// silent since its own suspicion. While one replica is cut off, the others are late too, and must not replace it.
+func (m *Machine) SuspectReplica(replica uint8) {
+	if m.replicas[m.suspect].respondedAt >= m.suspectedAt {
+		m.suspect, m.suspectedAt = replica, m.now
+	}
+	if replica == m.suspect {
+		m.avoidReader(replica)
+	}
+}
+
+// GetSpare returns the replica that gets a watch or a query only when another one fails.
+func (m *Machine) GetSpare() uint8 { return m.selectSpare(m.suspect) }
+
+func (m *Machine) selectSpare(preferred uint8) uint8 {
 	for replica := range uint8(proof.ReplicaCount) {
 		if m.host.IsDisconnected(replica) {
 			return replica
 		}
 	}
-	return m.Suspect
-}
-
-// GetWatcher returns a follower, which has more time than the leader to prove outcomes.
-func (m *Machine) GetWatcher() uint8 {
-	next := proof.LeaderIndex(m.view + 1)
-	if next != m.GetSpare() {
-		return next
-	}
-	return proof.LeaderIndex(m.view + 2)
+	return preferred
 }

@@ -56,16 +56,32 @@ func (w *window) adjustCounts(route *Route, windows *[roleCount]*window, admitte
 // isAheadOf reports whether the orders of peer have had no outcome for stallDuration, while others of w have.
 func (w *window) isAheadOf(peer *window) bool { return w.progressAt-peer.progressAt > stallDuration }
 
-// countOwnOrders returns the counts of w without the orders that wait for another ledger of their route, which seems to be down.
-func (w *window) countOwnOrders(now time.Duration) (recentCount, unfinishedCount int) {
-	recentCount, unfinishedCount = w.recentCount, w.unfinishedCount
-	for _, peers := range w.byPeer {
-		ownRecentCount, ownUnfinishedCount := w.recentCount, w.unfinishedCount
+// updateStalledPeers lists the peers at most once per stallScanInterval, because a window can have hundreds.
+func (w *window) updateStalledPeers(now time.Duration) {
+	if now-w.scannedAt < stallScanInterval {
+		return
+	}
+	w.scannedAt = now
+	for role, peers := range w.byPeer {
+		w.stalledPeers[role] = w.stalledPeers[role][:0]
 		for index := range peers {
 			if shared := &peers[index]; shared.unfinishedCount > 0 && w.isAheadOf(shared.peer) {
-				shared.advanceSlots(now)
-				ownRecentCount, ownUnfinishedCount = ownRecentCount-shared.recentCount, ownUnfinishedCount-shared.unfinishedCount
+				w.stalledPeers[role] = append(w.stalledPeers[role], index)
 			}
+		}
+	}
+}
+
+// countOwnOrders returns the counts of w without the orders that wait for another ledger of their route, which seems to be down.
+func (w *window) countOwnOrders(now time.Duration) (recentCount, unfinishedCount int) {
+	w.updateStalledPeers(now)
+	recentCount, unfinishedCount = w.recentCount, w.unfinishedCount
+	for role, indexes := range w.stalledPeers {
+		ownRecentCount, ownUnfinishedCount := w.recentCount, w.unfinishedCount
+		for _, index := range indexes {
+			shared := &w.byPeer[role][index]
+			shared.advanceSlots(now)
+			ownRecentCount, ownUnfinishedCount = ownRecentCount-shared.recentCount, ownUnfinishedCount-shared.unfinishedCount
 		}
 		// One order can have stalled peers in both other roles, so their counts do not add up.
 		recentCount, unfinishedCount = min(recentCount, ownRecentCount), min(unfinishedCount, ownUnfinishedCount)

@@ -21,6 +21,9 @@ func (r *ReplicaSet) Add(replica uint8) { *r |= 1 << replica }
 // Remove deletes replica.
 func (r *ReplicaSet) Remove(replica uint8) { *r &^= 1 << replica }
 
+// First returns the lowest index in r, which must not be empty.
+func (r ReplicaSet) First() uint8 { return uint8(bits.TrailingZeros8(uint8(r))) }
+
 // Len returns the number of replicas in r.
 func (r ReplicaSet) Len() int { return bits.OnesCount8(uint8(r)) }
 

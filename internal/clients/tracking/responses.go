@@ -35,9 +35,9 @@ func (m *Machine) recordAnswerTime(t *tracker, replica uint8) {
 		m.Pacer.outcome.addSample(t.startedAt, m.now)
 	}
 	if t.isBroadcast && t.isWatch {
-		watcher := m.GetWatcher()
+		watcher := m.getAssignedWatcher(t)
 		if replica != watcher && (t.overdueWatcher.Contains(watcher) || m.now-m.replicas[watcher].decidedAt > minSilenceTimeout) {
-			m.Suspect = watcher
+			m.SuspectReplica(watcher)
 		}
 	}
 }
@@ -160,7 +160,7 @@ func (m *Machine) HandleError(replica uint8, tag uint64, class ErrorClass, cause
 		return
 	}
 	if class == ErrorInvalidProof {
-		m.Suspect = replica
+		m.SuspectReplica(replica)
 	}
 	if !t.sent.Contains(replica) {
 		return // Unsolicited errors must not extend the backoff.

@@ -93,7 +93,7 @@ func (m *Machine) maybeCancelWatch(t *tracker) (isCanceled bool) {
 func (m *Machine) advanceUnicast(t *tracker) {
 	primary := m.GetLeader()
 	if t.isWatch {
-		primary = m.GetWatcher()
+		primary = m.selectWatcher(t)
 	}
 	target, found := m.selectTarget(t, primary)
 	age := m.now - t.startedAt
@@ -165,6 +165,7 @@ func (m *Machine) sendTracker(t *tracker, replica uint8) {
 		return
 	}
 	t.sent.Add(replica)
+	m.replicas[replica].hasWatches = m.replicas[replica].hasWatches || t.isWatch
 	// Past the deadline, a repeated submission would only cost a signature check.
 	if t.isWatch || m.now >= t.ExpiresAt && (t.submitted.Contains(replica) || t.expired != 0) {
 		m.host.SendEntry(replica, m.buildWatch(t), m.Pacer.getWatchLinger())

@@ -12,7 +12,8 @@ const (
 	minLargeWindowSize = 32
 	slotCount          = 4
 	// stallDuration exceeds the usual time between two outcomes of a busy ledger.
-	stallDuration = 500 * time.Millisecond
+	stallDuration     = 500 * time.Millisecond
+	stallScanInterval = 10 * time.Millisecond
 	// measurementPeriod is at least the time between two blocks.
 	measurementPeriod = 250 * time.Millisecond
 	// Each period halves the weight of the earlier ones.
@@ -61,6 +62,9 @@ type window struct {
 	orderCounts
 	// byPeer is by role and Route.getWindowIndex.
 	byPeer [roleCount][]peerCounts
+	// stalledPeers has the indexes in byPeer of the windows that this one was ahead of at scannedAt.
+	stalledPeers [roleCount][]int
+	scannedAt    time.Duration
 	// progressAt is the time of the last outcome other than an expiry, or of an order that found the window empty.
 	progressAt time.Duration
 	// Orders are numbered at their admission. lastFinishedSequence is the highest number with a measured outcome.
