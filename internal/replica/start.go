@@ -125,7 +125,7 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 	r.pool = mempool.New(r.loop, mempool.Config{
 		Consensus: core, Engine: r.engine, Ledger: state, Sessions: r.sessions,
 		FindCongestedPeers: r.endpoint.FindCongestedPeers, FindFullPeers: r.endpoint.FindFullPeers,
-		CheckStorage: r.diskGuard.CheckAdmission, CheckMemory: r.memoryGuard.CheckAdmission, AddWatch: r.watches.AddWatch,
+		CheckStorage: r.diskGuard.CheckAdmission, CheckMemory: r.memoryGuard.CheckAdmission, Watches: r.watches,
 		CheckAdmission: func(client session.Client, kind message.RequestKind) (api.ErrorCode, error) {
 			return r.upgrader.CheckAdmission(client, kind)
 		},

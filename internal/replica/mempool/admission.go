@@ -8,8 +8,10 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
+	"github.com/tevora-clearing/tessera/internal/replica/idmap"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
+	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -183,16 +185,28 @@ func (p *Pool) checkRequests(requests []pooledRequest, results []checkResult, bl
 // takeBatch removes the arrivals of the next batch. Each sender's keep their order.
 func (p *Pool) takeBatch() []arrival {
 	var deferred []arrival
-	batchBytes := map[sender]int{}
+	type senderState struct {
+		batchBytes  int
+		isExhausted bool
+	}
+	senders := map[sender]*senderState{}
+	var lastKey sender
+	var state *senderState
 	batch := slices.DeleteFunc(p.arrivals, func(entry arrival) bool {
-		switch key := entry.getSender(); {
-		case !entry.Session.IsReplica() && !entry.isReverified && p.invalidBudget.isExhausted(key, p.loop.Now()):
+		if key := entry.getSender(); state == nil || key != lastKey {
+			if senders[key] == nil {
+				senders[key] = &senderState{isExhausted: p.invalidBudget.isExhausted(key, p.loop.Now())}
+			}
+			lastKey, state = key, senders[key]
+		}
+		switch {
+		case state.isExhausted && !entry.Session.IsReplica() && !entry.isReverified:
 			entry.Session.ChargeMemory(-measureRequest(entry.encoded))
 			entry.SendError(api.ErrorCode_OVERLOADED, errTooManyInvalid)
-		case batchBytes[key] >= maxBatchBytesPerSender:
+		case state.batchBytes >= maxBatchBytesPerSender:
 			deferred = append(deferred, entry)
 		default:
-			batchBytes[key] += len(entry.encoded)
+			state.batchBytes += len(entry.encoded)
 			return false
 		}
 		return true
@@ -224,11 +238,17 @@ func (p *Pool) ReverifyProofs() {
 func (p *Pool) admitBatch(batch *verifiedBatch) {
 	p.batchedCount -= len(batch.arrivals)
 	for index := range batch.arrivals {
+		if later := index + idmap.PrefetchDistance; later < len(batch.requests) {
+			table.PrefetchValue(&batch.requests[min(later+idmap.PrefetchDistance, len(batch.requests)-1)])
+			p.byID.Prefetch(&batch.requests[later].ID)
+			p.config.Watches.PrefetchWatch(&batch.requests[later].ID)
+		}
 		entry, request := &batch.arrivals[index], &batch.requests[index]
 		needsBlock := p.admitRequest(entry, &request.PreparedRequest, batch.results[index])
-		queued := p.byID[request.ID]
+		queued := p.byID.Get(&request.ID)
 		if queued == nil && needsBlock {
-			queued, p.byID[request.ID], p.queue = request, request, append(p.queue, request)
+			p.byID.Add(request)
+			queued, p.queue = request, append(p.queue, request)
 		} else {
 			entry.Session.ChargeMemory(-measureRequest(entry.encoded))
 		}
@@ -267,7 +287,7 @@ func (p *Pool) admitRequest(entry *arrival, request *ledger.PreparedRequest, res
 	}
 	if entry.needsResponse() {
 		entry.Session.ChargeMemory(session.EntryOverheadBytes)
-		p.config.AddWatch(entry.Reply, request.ID)
+		p.config.Watches.AddWatch(entry.Reply, request.ID)
 	}
 	return needsBlock
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
+	"github.com/tevora-clearing/tessera/internal/replica/idmap"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/label"
@@ -44,11 +45,19 @@ type Ledger interface {
 	HasUnconfirmedInput(encoded []byte) bool
 }
 
+// Watches answers the clients of admitted requests.
+type Watches interface {
+	PrefetchWatch(id *receipt.OrderID)
+	// AddWatch answers to with the decision on id, and then refunds session.EntryOverheadBytes.
+	AddWatch(to session.Reply, id receipt.OrderID)
+}
+
 // Config is what New needs.
 type Config struct {
 	Consensus Consensus
 	Engine    Engine
 	Ledger    Ledger
+	Watches   Watches
 	// Sessions bounds the memory of the pool.
 	Sessions *session.Registry
 	// FindCongestedPeers returns the ledgers that have a backlog of this ledger's messages.
@@ -61,8 +70,6 @@ type Config struct {
 	CheckMemory func(encoded []byte) error
 	// CheckAdmission returns why a client may not submit a request of kind now.
 	CheckAdmission func(client session.Client, kind message.RequestKind) (api.ErrorCode, error)
-	// AddWatch answers to with the decision on id, and then refunds session.EntryOverheadBytes.
-	AddWatch func(to session.Reply, id receipt.OrderID)
 	// FrameKind is the first byte of a frame of forwarded requests.
 	FrameKind byte
 	// MaxAdmissionDelay is how long the leader may leave an arrival unverified.
@@ -111,6 +118,9 @@ type pooledRequest struct {
 	isTimed, isSelected, isCommitted bool
 }
 
+// GetOrderID implements idmap.Value.
+func (request *pooledRequest) GetOrderID() *receipt.OrderID { return &request.ID }
+
 func (request *pooledRequest) isProposed() bool { return request.proposedHeight > 0 }
 
 // isOwn reports whether the request is from a client or from this replica. A follower forwards and
@@ -133,7 +143,7 @@ type Pool struct {
 	proposedHeight uint64
 	// candidates is reused by each selection.
 	candidates []*pooledRequest
-	byID       map[receipt.OrderID]*pooledRequest
+	byID       idmap.Map[*pooledRequest]
 	undecided  undecidedOrders
 	// forwarded has the requests of queue that each replica has forwarded, in that order.
 	forwarded       [proof.ReplicaCount][]*pooledRequest
@@ -159,7 +169,7 @@ type Pool struct {
 
 // New returns an empty Pool.
 func New(loop *eventloop.Loop, config Config) *Pool {
-	p := &Pool{loop: loop, config: config, byID: map[receipt.OrderID]*pooledRequest{}, congestedPeers: config.FindCongestedPeers()}
+	p := &Pool{loop: loop, config: config, congestedPeers: config.FindCongestedPeers()}
 	p.oldestTimerStart, p.undecided.ids = clock.Never, map[receipt.OrderID]bool{}
 	p.invalidBudget = newByteBudget(invalidBytesPerSecond, invalidBurstBytes)
 	p.reserveBudget = newByteBudget(reserveBytesPerSecond, reserveBurstBytes)
@@ -184,7 +194,7 @@ func (p *Pool) InvalidCount() uint64 { return p.invalidCount }
 
 // FindArrivalTime returns when the queued request id arrived, or clock.Never.
 func (p *Pool) FindArrivalTime(id receipt.OrderID) clock.Instant {
-	if request := p.byID[id]; request != nil {
+	if request := p.byID.Get(&id); request != nil {
 		return request.pendingSince
 	}
 	return clock.Never
@@ -198,7 +208,10 @@ func (p *Pool) MarkCommitted(committed []ledger.PreparedRequest) {
 		return
 	}
 	for index := range committed {
-		if request := p.byID[committed[index].ID]; request != nil {
+		if later := index + idmap.PrefetchDistance; later < len(committed) {
+			p.byID.Prefetch(&committed[later].ID)
+		}
+		if request := p.byID.Get(&committed[index].ID); request != nil {
 			request.isCommitted = true
 		}
 	}
@@ -245,7 +258,7 @@ func (p *Pool) removeRequests(isObsolete func(*pooledRequest) bool) {
 			}
 			return false
 		}
-		delete(p.byID, request.ID)
+		p.byID.Delete(&request.ID)
 		request.session.ChargeMemory(-measureRequest(request.Encoded))
 		return true
 	})

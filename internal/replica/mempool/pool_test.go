@@ -41,18 +41,21 @@ func newFixture(t *testing.T, leader fixedLeader, maxPendingBytes int) *fixture 
 	})
 	t.Cleanup(engine.Close)
 	f.Pool = New(f.host.Loop, Config{
-		Consensus: leader, Engine: engine, Ledger: engine.Ledger(), Sessions: f.client.Sessions,
+		Consensus: leader, Engine: engine, Ledger: engine.Ledger(), Sessions: f.client.Sessions, Watches: f,
 		FindCongestedPeers: func() label.Set { return label.Set{} },
 		FindFullPeers:      func() label.Set { return label.Set{} },
 		CheckMemory:        func([]byte) error { return nil },
 		CheckStorage:       func() (api.ErrorCode, error) { return 0, nil },
 		CheckAdmission:     func(session.Client, message.RequestKind) (api.ErrorCode, error) { return 0, nil },
-		AddWatch: func(to session.Reply, _ receipt.OrderID) {
-			f.watchCount++
-			to.Session.ChargeMemory(-session.EntryOverheadBytes)
-		},
 	})
 	return f
+}
+
+func (*fixture) PrefetchWatch(*receipt.OrderID) {}
+
+func (f *fixture) AddWatch(to session.Reply, _ receipt.OrderID) {
+	f.watchCount++
+	to.Session.ChargeMemory(-session.EntryOverheadBytes)
 }
 
 func (f *fixture) admitAll() {

@@ -26,7 +26,7 @@ func (s *Set) readNewWatches() {
 		return
 	}
 	batch := s.newWatches
-	s.newWatches = make([]newWatch, 0, min(len(batch), prefetchDistance))
+	s.newWatches = make([]newWatch, 0, len(batch))
 	var readTime receipt.Timestamp
 	s.loop.ReadTables(func() {
 		readTime = s.engine.GetReadPoint().Time

@@ -139,7 +139,7 @@ func TestCanceledRegistrationWatchHoldsNoMemory(t *testing.T) {
 	f := startRegistrationWatch(&fakeState{blockTime: 1}, 0)
 	f.CancelWatch(f.client.Reply, watchedID)
 	f.Sweep()
-	if pendingBytes := f.client.Sessions.PendingBytes(); pendingBytes != 0 || f.Len() != 0 || len(f.registrations) != 0 {
+	if pendingBytes := f.client.Sessions.PendingBytes(); pendingBytes != 0 || f.Len() != 0 || f.registrations.Len() != 0 {
 		t.Errorf("%d watches hold %d bytes, expected 0", f.Len(), pendingBytes)
 	}
 }

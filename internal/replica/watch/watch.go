@@ -13,6 +13,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
+	"github.com/tevora-clearing/tessera/internal/replica/idmap"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/label"
@@ -64,13 +65,12 @@ type Set struct {
 	isChecking bool
 }
 
-type watchesByID map[receipt.OrderID]*watch
+type watchesByID = idmap.Map[*watch]
 
 // NewSet returns an empty Set.
 func NewSet(loop *eventloop.Loop, engine Engine, state Ledger, channels Channels, store archive.Store, isCopyingHistory func() bool) *Set {
 	return &Set{
 		loop: loop, engine: engine, ledger: state, channels: channels, store: store, isCopyingHistory: isCopyingHistory,
-		decisions: watchesByID{}, registrations: watchesByID{},
 	}
 }
 
@@ -111,6 +111,9 @@ type watch struct {
 	sweepCount uint8
 }
 
+// GetOrderID implements idmap.Value.
+func (w *watch) GetOrderID() *receipt.OrderID { return &w.id }
+
 func (w *watch) hasEnded() bool { return len(w.waiters) == 0 }
 
 // maxSessionWaiters bounds one session's waiters for one request, because a client need not cancel those that it abandons.
@@ -141,6 +144,11 @@ func (w *watch) addWaiter(to waiter) {
 func (s *Set) HandleWatches(from *session.Session, entries []*api.Watch) {
 	const idBytes = len(receipt.OrderID{})
 	for _, entry := range entries {
+		if len(entry.OrderId) == idBytes {
+			s.selectWatches(entry.IsRegistration).Prefetch((*receipt.OrderID)(entry.OrderId))
+		}
+	}
+	for _, entry := range entries {
 		to := session.Reply{Session: from, Tag: entry.Tag}
 		if len(entry.OrderId) != idBytes {
 			to.SendError(api.ErrorCode_INVALID, fmt.Errorf("order_id has %d bytes, expected %d", len(entry.OrderId), idBytes))
@@ -163,32 +171,36 @@ func (s *Set) AddWatch(to session.Reply, id receipt.OrderID) {
 	s.addWaiter(waiter{Reply: to}, id, false)
 }
 
-func (s *Set) selectWatches(isRegistration bool) watchesByID {
+// PrefetchWatch speeds up a later AddWatch.
+func (s *Set) PrefetchWatch(id *receipt.OrderID) { s.decisions.Prefetch(id) }
+
+func (s *Set) selectWatches(isRegistration bool) *watchesByID {
 	if isRegistration {
-		return s.registrations
+		return &s.registrations
 	}
-	return s.decisions
+	return &s.decisions
 }
 
 func (s *Set) addWaiter(to waiter, id receipt.OrderID, isRegistration bool) {
 	byID := s.selectWatches(isRegistration)
-	if existing := byID[id]; existing != nil {
+	if existing := byID.Get(&id); existing != nil {
 		existing.addWaiter(to)
 		return
 	}
 	w := &watch{id: id, isRegistration: isRegistration, isNew: true}
 	w.waiters = append(w.storage[:0], to)
-	byID[id], s.queue = w, append(s.queue, w)
+	byID.Add(w)
+	s.queue = append(s.queue, w)
 	s.newWatches = append(s.newWatches, newWatch{watch: w, startHeight: s.engine.CommittedHeight()})
 }
 
 // CancelWatch removes the waiter to of request id without a response. The watch of a decision that needs the
 // archive stays, so that its lookup remains charged, and a repeated watch gets the result.
 func (s *Set) CancelWatch(to session.Reply, id receipt.OrderID) {
-	if w := s.decisions[id]; w != nil && (w.isComplete || w.isNew) {
+	if w := s.decisions.Get(&id); w != nil && (w.isComplete || w.isNew) {
 		s.removeWaiter(w, to)
 	}
-	if w := s.registrations[id]; w != nil {
+	if w := s.registrations.Get(&id); w != nil {
 		s.removeWaiter(w, to)
 	}
 }
@@ -220,36 +232,48 @@ func (s *Set) endWatch(w *watch, respond func(to session.Reply)) {
 		respond(to.Reply)
 	}
 	w.waiters = nil
-	delete(s.selectWatches(w.isRegistration), w.id)
+	s.selectWatches(w.isRegistration).Delete(&w.id)
 }
 
 // resolveWatches answers the watches that a committed block decides.
 func (s *Set) resolveWatches(events *blockdata.Events) {
-	if len(s.decisions)+len(s.registrations) == 0 {
+	if s.decisions.Len()+s.registrations.Len() == 0 {
 		return
 	}
 	// A ledger that is both source and destination can reject and refuse an
 	// order in one block. Only the refusal is final, so it goes first.
 	var rejections []int
 	for index, event := range events.List {
+		if later := index + idmap.PrefetchDistance; later < len(events.List) {
+			s.prefetchEventWatch(events.List[later])
+		}
 		switch kind := message.EventKind(event[0]); {
 		case kind == message.EventRejected:
 			rejections = append(rejections, index)
 		case kind == message.EventExported:
 			s.respondWithAcceptance(event)
 		case kind == message.EventRegistered:
-			s.respondWithEvent(s.registrations, events, index)
+			s.respondWithEvent(&s.registrations, events, index)
 		case kind.IsOutcome():
-			s.respondWithEvent(s.decisions, events, index)
+			s.respondWithEvent(&s.decisions, events, index)
 		}
 	}
 	for _, index := range rejections {
-		s.respondWithEvent(s.decisions, events, index)
+		s.respondWithEvent(&s.decisions, events, index)
 	}
 }
 
-func (s *Set) respondWithEvent(byID watchesByID, events *blockdata.Events, index int) {
-	if w := byID[wire.PeekOrderID(events.List[index])]; w != nil {
+func (s *Set) prefetchEventWatch(event []byte) {
+	kind := message.EventKind(event[0])
+	if byID := s.selectWatches(kind == message.EventRegistered); byID.Len() > 0 && (kind.IsOutcome() || kind == message.EventExported || kind == message.EventRegistered) {
+		id := wire.PeekOrderID(event)
+		byID.Prefetch(&id)
+	}
+}
+
+func (s *Set) respondWithEvent(byID *watchesByID, events *blockdata.Events, index int) {
+	id := wire.PeekOrderID(events.List[index])
+	if w := byID.Get(&id); w != nil {
 		s.endWatch(w, func(to session.Reply) {
 			events.AppendOutcome(to.Session.GetResponse(len(events.List[index])+session.EntryOverheadBytes), to.Tag, index)
 		})
@@ -258,7 +282,7 @@ func (s *Set) respondWithEvent(byID watchesByID, events *blockdata.Events, index
 
 func (s *Set) respondWithAcceptance(event []byte) {
 	id, destination := wire.PeekExported(event)
-	switch w := s.decisions[id]; {
+	switch w := s.decisions.Get(&id); {
 	case w == nil:
 	case destination == s.loop.ID().Ledger:
 		w.isExported = true

@@ -61,7 +61,7 @@ var (
 		"proof",
 		"internal/common/indexkey",
 		"internal/common/transition internal/common/batchhash",
-		"internal/common/wire",
+		"internal/common/wire internal/replica/idmap",
 		"message api internal/replica/storage/postings internal/replica/clock",
 		"receipt",
 		"label internal/common/preimage internal/common/merkle internal/common/signature internal/replica/table",

@@ -34,7 +34,9 @@ type Buffer []uint64
 
 // AppendKeys adds the keys of the block at position, which follows the earlier ones.
 func (b Buffer) AppendKeys(position uint64, keys []uint64) Buffer {
-	b = slices.Grow(b, len(keys))
+	if len(keys) > cap(b)-len(b) {
+		b = slices.Grow(b, max(len(keys), 2*len(b))) // The growth of append would copy each posting four times.
+	}
 	for _, key := range keys {
 		b = append(b, HashKey(key)<<positionBits|position)
 	}
