@@ -53,7 +53,7 @@ func New(config Config, host Host, store Store, now clock.Reading) (*Replica, er
 	r.endpoint = channel.NewEndpoint(channel.Config{
 		ID: config.ID, Keyring: config.Keyring, State: r.engine.Channels(),
 		FrameKind: FrameDelivery, Send: r.sendDelivery, RunParallel: host.RunParallel, WallTime: r.loop.WallTime,
-		IsExecuting: r.loop.IsExecuting, RunWithTables: r.loop.RunWithTables,
+		IsExecuting: r.loop.IsExecuting, RunWithTables: r.loop.RunWithTables, RunWithoutTables: r.loop.RunWithoutTables,
 	})
 	r.snapshotter = statesync.NewSnapshotter(r.loop, statesync.SnapshotterConfig{
 		Source: r.engine, Store: store, Keyring: config.Keyring, SaveHeads: r.heads.Save,

@@ -24,6 +24,8 @@ type Config struct {
 	// IsExecuting and RunWithTables are those of eventloop.Loop. Only batches that are not cached need them.
 	IsExecuting   func() bool
 	RunWithTables func(sizeBytes int, event func())
+	// RunWithoutTables is that of eventloop.Loop.
+	RunWithoutTables func(work, done func())
 	// WallTime reads the replica's clock.
 	WallTime func() receipt.Timestamp
 }
@@ -71,6 +73,7 @@ type Endpoint struct {
 
 	queues       []queue
 	pendingSince clock.Instant
+	verification backgroundVerification
 	// penalties holds the time until which each replica's deliveries are dropped.
 	penalties map[proof.ReplicaID]clock.TokenBucket
 	// keyringRevision is as of the last view change.

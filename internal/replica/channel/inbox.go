@@ -165,7 +165,10 @@ func (e *Endpoint) queueDelivery(now clock.Instant, from proof.ReplicaID, delive
 	if isForwarded {
 		added.source += proof.ReplicaCount
 	}
-	if !e.isLeader() {
+	if e.isLeader() {
+		e.verification.dueCount++
+		e.verification.dueBytes += len(delivery.Encoded)
+	} else {
 		// A follower times its entries, so a forged one must not start a view change.
 		err := e.verifyEach([]*proof.Delivery{delivery})[0]
 		if err != nil {
@@ -212,6 +215,7 @@ func (e *Endpoint) SetView(now clock.Instant, view uint64) {
 	if view == e.view {
 		return
 	}
+	e.finishVerification()
 	e.view = view
 	var entries []*entry
 	for index := range e.queues {

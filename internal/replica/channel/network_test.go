@@ -41,9 +41,10 @@ type testLedger struct {
 	certified proof.CertifiedHeader
 	endpoints [proof.ReplicaCount]*Endpoint
 	// sent and received hold the committed messages, by peer.
-	sent, received [][]string
-	isExecuting    bool
-	deferredEvents []func()
+	sent, received  [][]string
+	isExecuting     bool
+	deferredEvents  []func()
+	backgroundTasks []func()
 }
 
 func newTestNetwork(t testing.TB, ledgerCount int, options Options) *testNetwork {
@@ -66,9 +67,10 @@ func (l *testLedger) restartEndpoints() {
 		id := proof.ReplicaID{Ledger: l.id, Index: uint8(index)}
 		l.endpoints[index] = NewEndpoint(Config{
 			ID: id, Keyring: l.network.keyring, State: l.state,
-			IsExecuting:   func() bool { return l.isExecuting },
-			RunWithTables: func(_ int, event func()) { l.deferredEvents = append(l.deferredEvents, event) },
-			WallTime:      func() receipt.Timestamp { return receipt.Timestamp(l.network.now) },
+			IsExecuting:      func() bool { return l.isExecuting },
+			RunWithTables:    func(_ int, event func()) { l.deferredEvents = append(l.deferredEvents, event) },
+			RunWithoutTables: func(work, done func()) { l.backgroundTasks = append(l.backgroundTasks, work, done) },
+			WallTime:         func() receipt.Timestamp { return receipt.Timestamp(l.network.now) },
 			Send: func(to proof.ReplicaID, frame []byte) {
 				l.network.packets = append(l.network.packets, packet{id, to, frame})
 			},

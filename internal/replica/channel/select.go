@@ -16,6 +16,8 @@ const MaxBlockDeliveries = 1024
 // committed one, in the order to apply them. They stay queued until a commit
 // makes them obsolete. Their size exceeds maxBytes only if there is just one.
 func (e *Endpoint) SelectDeliveries(maxBytes int) []*proof.Delivery {
+	e.finishVerification()
+	e.verification.dueCount, e.verification.dueBytes = 0, 0
 	entries := e.selectEntries(maxBytes)
 	if !e.verifyEntries(entries) {
 		// A forged delivery can displace genuine ones, so remove all forged ones and select again.

@@ -183,6 +183,7 @@ func (e *Endpoint) updateSendTimer(now clock.Instant, peer *peerState, sender *s
 // Advance sends the deliveries that are due, and returns when the next is, or clock.Never.
 func (e *Endpoint) Advance(now clock.Instant) clock.Instant {
 	e.advancedAt = now
+	e.maybeStartVerification()
 	if e.isForwardDue {
 		e.isForwardDue = false
 		e.forwardToLeader()

@@ -30,12 +30,23 @@ func (e *Endpoint) verifyEntries(entries []*entry) bool {
 			e.Counters.DeliveriesRejected++
 		}
 	}
-	entries = slices.DeleteFunc(slices.Clone(entries), func(queued *entry) bool { return queued.isVerified || queued.isInvalid })
-	deliveries := make([]*proof.Delivery, len(entries))
-	for index, queued := range entries {
-		deliveries[index] = queued.Delivery
+	entries, deliveries := selectUnverified(entries)
+	return e.recordVerification(entries, e.verifyEach(deliveries)) && allValid
+}
+
+func selectUnverified(entries []*entry) (unverified []*entry, deliveries []*proof.Delivery) {
+	for _, queued := range entries {
+		if !queued.isVerified && !queued.isInvalid {
+			unverified, deliveries = append(unverified, queued), append(deliveries, queued.Delivery)
+		}
 	}
-	for index, err := range e.verifyEach(deliveries) {
+	return unverified, deliveries
+}
+
+// recordVerification takes the result of verifyEach for entries, and reports whether all are valid.
+func (e *Endpoint) recordVerification(entries []*entry, errs []error) bool {
+	allValid := true
+	for index, err := range errs {
 		entries[index].isVerified, entries[index].isInvalid = err == nil, err != nil
 		if err != nil {
 			e.Counters.DeliveriesRejected++
