@@ -213,6 +213,7 @@ func (p *Pool) MarkCommitted(committed []ledger.PreparedRequest) {
 		}
 		if request := p.byID.Get(&committed[index].ID); request != nil {
 			request.isCommitted = true
+			p.byID.Delete(&request.ID) // Its slot is in the cache now.
 		}
 	}
 }
@@ -258,7 +259,9 @@ func (p *Pool) removeRequests(isObsolete func(*pooledRequest) bool) {
 			}
 			return false
 		}
-		p.byID.Delete(&request.ID)
+		if !request.isCommitted {
+			p.byID.Delete(&request.ID)
+		}
 		request.session.ChargeMemory(-measureRequest(request.Encoded))
 		return true
 	})
