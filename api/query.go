@@ -18,6 +18,9 @@ const (
 	// QueryPartialOrder takes a 32-byte order ID and returns the encoded receipt.PartialOrder
 	// of a message with that order, if the ledger's archive has one. An issuer receives only its own items.
 	QueryPartialOrder = "partial-order"
+	// QueryExport takes a 32-byte order ID and one byte for a source. It returns the encoded
+	// message.Message with which that source has exported the order to this ledger, if the archive has it.
+	QueryExport = "export"
 	// QueryHeight takes no body and returns the committed height.
 	QueryHeight = "height"
 	// QueryHistory takes a HistoryQuery and returns an EventsResult.

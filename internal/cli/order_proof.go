@@ -16,11 +16,11 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// tradeProofTimeout bounds the reading of a proof from the sources' archives, which delays the outcome.
+// tradeProofTimeout bounds the reading of a proof from the ledgers' archives, which delays the outcome.
 const tradeProofTimeout = 3 * time.Second
 
 // maybeSaveTradeProof keeps the proof of a saved order in the profile, and makes outcome Pending if that write fails.
-// If request is nil, a failure is only a warning: the order may be another profile's, and its sources may never supply the proof.
+// If request is nil, a failure is only a warning: the order may be another profile's, and the ledgers may have pruned it.
 func (s *session) maybeSaveTradeProof(ctx context.Context, request *client.Request, outcome *client.Outcome) {
 	if !outcome.IsTrade() {
 		return

@@ -7,6 +7,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -194,18 +195,47 @@ func FindPartialOrder(store Store, network receipt.NetworkID, id receipt.OrderID
 	return nil, err
 }
 
+// FindExport returns the Export of order id that source has delivered, or nil if the archive lacks it.
+func FindExport(store Store, network receipt.NetworkID, id receipt.OrderID, source label.LedgerID) ([]byte, error) {
+	heights, err := findOrderHeights(store, id)
+	for _, height := range heights {
+		payload, err := ReadPayload(store, height)
+		if err != nil {
+			return nil, err
+		}
+		deliveries, err := payload.ParseDeliveries()
+		if err != nil {
+			return nil, err
+		}
+		for author, encoded := range IterateMessages(deliveries, nil) {
+			if author == source && wire.PeekKind(encoded) == message.KindExport && parseDeliveredOrder(encoded, network, id) != nil {
+				return bytes.Clone(encoded), nil
+			}
+		}
+	}
+	return nil, err
+}
+
+// parseDeliveredOrder returns nil unless the message has a part of order id.
+func parseDeliveredOrder(encoded []byte, network receipt.NetworkID, id receipt.OrderID) *receipt.PartialOrder {
+	received, err := message.ParseMessage(encoded)
+	if err != nil || len(received.Order.Items) == 0 || received.Order.Header.Deadline != id.Deadline() {
+		return nil
+	}
+	if receivedID, err := received.Order.ComputeID(network); err != nil || receivedID != id {
+		return nil
+	}
+	return new(received.Order)
+}
+
 // findDeliveredOrder prefers the complete order. It returns nil if no message of payload has a part of it.
 func findDeliveredOrder(payload *blockdata.Payload, network receipt.NetworkID, id receipt.OrderID) (found *receipt.PartialOrder, _ error) {
 	deliveries, err := payload.ParseDeliveries()
 	for _, delivery := range deliveries {
 		for _, batch := range delivery.Batches {
 			for _, encoded := range batch.Messages {
-				received, err := message.ParseMessage(encoded)
-				if err != nil || len(received.Order.Items) == 0 || received.Order.Header.Deadline != id.Deadline() {
-					continue
-				}
-				if receivedID, err := received.Order.ComputeID(network); err == nil && receivedID == id {
-					found = new(received.Order)
+				if order := parseDeliveredOrder(encoded, network, id); order != nil {
+					found = order
 					if found.IsComplete() {
 						return found, nil
 					}

@@ -60,6 +60,7 @@ var definitions = map[string]definition{
 	api.QueryRegistration:     {roleAny, costState | costTables, (*Service).handleRegistration},
 	api.QueryRequest:          {roleAny, costState | costArchive, (*Service).handleRequest},
 	api.QueryPartialOrder:     {roleAny, costState | costArchive, (*Service).handlePartialOrder},
+	api.QueryExport:           {roleAny, costState | costArchive, (*Service).handleExport},
 	api.QueryReferences:       {roleAny, costState | costArchive, decodeJSON((*Service).handleReferences)},
 	api.QuerySuspects:         {roleAny, costState | costTables, (*Service).handleSuspects},
 	api.QueryHistory:          {roleAny, costState | costTables | costArchive, decodeJSON((*Service).handleHistory)},

@@ -39,11 +39,10 @@ func TestRestartedGatewayWhileOneLedgerIsDown(t *testing.T) {
 		requireContains(t, restarted.sendRequest(t, "/v1/transfer", transfer), "SAVED")
 	})
 	t.Run("proof for another profile", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "exit code is 0, expected 4", func(t *testing.T) {
-			other := user
-			other.t = t
-			other.requireExitCode(4, "order", "status", records[0].OrderID.String(), "--timeout", waitTimeout.String())
-		})
+		other, orderID := user, records[0].OrderID.String()
+		other.t = t
+		other.runCommand("order", "status", orderID, "--timeout", waitTimeout.String())
+		other.runCommand("proof", "verify", other.joinPath("proofs", "ledger-0", orderID+".json"))
 	})
 	t.Run("feed from now", func(t *testing.T) {
 		knownbug.ExpectFailure(t, "HTTP 503", func(t *testing.T) {

@@ -37,7 +37,10 @@ func TestRepeatedOrderHasItsOutcomeAfterItsSourceIsRetired(t *testing.T) {
 	user.runForOutcome(0, "order", "submit", path)
 	destroyAndRetireSource(user, cluster)
 	user.runForOutcome(0, "order", "submit", path)
-	uninformed.runForOutcome(0, "order", "submit", path)
+	sale := uninformed.runForOutcome(0, "order", "submit", path)
+	auditor := newProfile(t)
+	enrollClient(user, auditor, "--name", "auditor")
+	auditor.runCommand("order", "proof", sale.OrderID.String(), "--output", auditor.joinPath("proof.json"))
 }
 
 func TestUndoneFastOrderIsRefused(t *testing.T) {
