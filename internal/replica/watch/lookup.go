@@ -13,12 +13,13 @@ import (
 )
 
 const (
-	// Recent blocks answer the watches that arrive just after their decision.
-	// Beyond maxRecentEventBytes, a busy ledger keeps those of minRecentTime, up to maxBusyEventBytes.
-	maxRecentBlocks     = 32
-	maxRecentEventBytes = 4 << 20
-	minRecentTime       = 500 * time.Millisecond
-	maxBusyEventBytes   = 64 << 20
+	// Recent blocks answer the watches that arrive after their decision, as all do that a client moves from a failed
+	// replica. A block stays for recentDuration within maxRecentEventBytes, and longer while all take less than quietEventBytes.
+	recentDuration      = 3 * time.Second
+	maxRecentEventBytes = 128 << 20
+	quietEventBytes     = 1 << 20
+	// recentBlockOverheadBytes is charged for each block besides its events.
+	recentBlockOverheadBytes = 16 << 10
 	// maxLookupBatch bounds the heights, and the searches, of one background task.
 	maxLookupBatch = 16
 )
@@ -54,12 +55,17 @@ func (l *outcomeLookups) removeEnded() {
 	l.byHeight = slices.DeleteFunc(l.byHeight, heightLookup.hasEnded)
 }
 
+func measureEvents(events *blockdata.Events) int {
+	const treeBytesPerEvent = 88
+	return recentBlockOverheadBytes + cap(events.Encoded) + len(events.List)*treeBytesPerEvent
+}
+
 func (l *outcomeLookups) cacheBlock(events *blockdata.Events) {
-	l.recent, l.recentEventBytes = append(l.recent, events), l.recentEventBytes+cap(events.Encoded)
-	for len(l.recent) > maxRecentBlocks || l.recentEventBytes > maxBusyEventBytes ||
-		l.recentEventBytes > maxRecentEventBytes && events.Certified.Header.Time.Sub(l.recent[0].Certified.Header.Time) > minRecentTime {
-		l.recentEventBytes -= cap(l.recent[0].Encoded)
-		l.recent = slices.Delete(l.recent, 0, 1)
+	l.recent, l.recentEventBytes = append(l.recent, events), l.recentEventBytes+measureEvents(events)
+	minTime := events.Certified.Header.Time.Add(-recentDuration)
+	for l.recentEventBytes > maxRecentEventBytes || l.recentEventBytes > quietEventBytes && l.recent[0].Certified.Header.Time < minTime {
+		l.recentEventBytes -= measureEvents(l.recent[0])
+		l.recent[0], l.recent = nil, l.recent[1:]
 	}
 }
 

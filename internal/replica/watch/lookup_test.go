@@ -3,9 +3,11 @@ package watch
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
+	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/testkit/looptest"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -53,6 +55,24 @@ func TestSweepFreesTheLookupsOfEndedWatches(t *testing.T) {
 		set.Sweep()
 		if lookupCount := len(set.lookups.searches) + len(set.lookups.byHeight); lookupCount != 0 {
 			t.Errorf("decisionHeight %d: %d lookups are queued, expected 0", decisionHeight, lookupCount)
+		}
+	}
+}
+
+func TestRecentBlocksAreBoundedByAgeAndSize(t *testing.T) {
+	const blockInterval = 10 * time.Millisecond
+	for eventBytes, expectedCount := range map[int]int{
+		64 << 10:                         int(recentDuration/blockInterval) + 1,
+		8<<20 - recentBlockOverheadBytes: maxRecentEventBytes / (8 << 20),
+	} {
+		var lookups outcomeLookups
+		events := blockdata.Events{Encoded: make([]byte, eventBytes)}
+		for range 1000 {
+			events.Certified.Header.Time = events.Certified.Header.Time.Add(blockInterval)
+			lookups.cacheBlock(new(events))
+		}
+		if len(lookups.recent) != expectedCount {
+			t.Errorf("%d blocks with %d event bytes are cached, expected %d", len(lookups.recent), eventBytes, expectedCount)
 		}
 	}
 }
