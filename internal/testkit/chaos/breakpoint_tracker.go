@@ -26,8 +26,9 @@ type blockTracker struct {
 	network   receipt.NetworkID
 
 	// These hold the senders of the selected message kind, by how far the replica has taken their messages.
-	receivedSenders, executedSenders, committedSenders label.Set
-	appendedHeight                                     uint64
+	receivedSenders, committedSenders label.Set
+	executedSenders                   map[uint64]label.Set // by uncommitted height
+	appendedHeight                    uint64
 	// syncedHeight is that of the last synced block, which a follower may sync before it executes it.
 	syncedHeight   uint64
 	hasCertificate bool
@@ -64,21 +65,23 @@ func (t *blockTracker) isSelectedRequest(encoded []byte) bool {
 
 // recordExecution may be called again for a height, if a view change replaces its block.
 func (t *blockTracker) recordExecution(height uint64, requests []ledger.PreparedRequest, batches []ledger.PreparedBatch, output *trackedOutput) {
-	if !t.isTarget() || t.observed.IsCommitted {
+	followsSelectedBlock := t.observed.Height > 0 && height > t.observed.Height
+	if !t.isTarget() || t.observed.IsCommitted || followsSelectedBlock {
 		return
 	}
-	t.executedSenders = t.committedSenders
+	senders := t.committedSenders.Union(t.executedSenders[height-1])
 	for index := range batches {
 		if batch := &batches[index]; t.hasSelectedMessage(batch.Sender, batch.Encoded) {
-			t.executedSenders.Add(batch.Sender)
+			senders.Add(batch.Sender)
 		}
 	}
+	t.executedSenders[height] = senders
 	var isSelected bool
 	switch {
 	case t.Block.Event != 0 || t.Block.SentMessage != 0:
 		isSelected = output.hasSelectedOutput
 	case t.Block.Message != 0:
-		isSelected = t.executedSenders.Len() >= t.Block.SenderCount
+		isSelected = senders.Len() >= t.Block.SenderCount
 	default:
 		isSelected = slices.ContainsFunc(requests, func(request ledger.PreparedRequest) bool { return t.isSelectedRequest(request.Encoded) })
 	}
@@ -95,7 +98,8 @@ func (t *blockTracker) recordSync() {
 }
 
 func (t *blockTracker) recordCommit(height uint64) {
-	t.committedSenders = t.executedSenders
+	t.committedSenders = t.committedSenders.Union(t.executedSenders[height])
+	delete(t.executedSenders, height)
 	if height == t.observed.Height {
 		t.observed.IsCommitted, t.hasCertificate = true, true
 	}
@@ -169,12 +173,26 @@ func (t *blockTracker) mayDiscloseResults() bool {
 	return !t.hasCertificate || (t.Phase != phaseCertified && t.Phase != phaseCommitted)
 }
 
-// parseRoundFrame returns nil unless the replica has executed the block and frame is a consensus message.
+// parseRoundFrame returns nil unless the replica has executed the block and frame is a consensus message of its round or a later one.
 func (t *blockTracker) parseRoundFrame(frame []byte) consensus.Message {
 	if t.observed.Height == 0 || frame[0] != replica.FrameConsensus {
 		return nil
 	}
 	parsed, _ := consensus.ParseMessage(frame[1:]) // An honest replica has encoded it.
+	var height uint64
+	switch round := parsed.(type) {
+	case *consensus.Prepare:
+		height = round.Height
+	case *consensus.Lock:
+		height = round.Height
+	case *consensus.Vote:
+		height = round.Height
+	case *consensus.Commit:
+		height = round.Header.Height
+	}
+	if height < t.observed.Height {
+		return nil
+	}
 	return parsed
 }
 
@@ -199,7 +217,9 @@ func (s *trackerSlot) setBreakpoint(point *breakpoint) {
 	if point == nil {
 		s.tracker = nil
 	} else if s.tracker == nil || s.tracker.breakpoint != *point {
-		s.tracker = &blockTracker{breakpoint: *point, observed: observation{OrderID: point.OrderID}, ownLedger: s.ledger, network: s.network}
+		s.tracker = &blockTracker{
+			breakpoint: *point, observed: observation{OrderID: point.OrderID}, ownLedger: s.ledger, network: s.network, executedSenders: map[uint64]label.Set{},
+		}
 		s.saved = s.tracker.observed
 	}
 }
