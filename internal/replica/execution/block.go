@@ -109,6 +109,9 @@ func (e *Engine) ExecuteBlock(block *consensus.Block, inputs *Inputs) proof.Head
 	if legacy.HasContentsDigest(rulesVersion) {
 		tasks = append(tasks, func() { contents = new(compaction.ComputeContentsDigest(block.Encoded())) })
 	}
+	if e.config.PrepareCommit != nil && len(block.Payload) >= parallelPayloadBytes {
+		tasks = append(tasks, func() { e.config.PrepareCommit(block.Height, events.Encoded) })
+	}
 	e.runBlockTasks(block.Payload, tasks...)
 	e.loop.Halt(err)
 	header.EventsRoot, header.ChannelsRoot = events.Root(), e.channels.FinishBlock()

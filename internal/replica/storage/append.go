@@ -88,7 +88,7 @@ func (s *Store) AppendCommit(height uint64, time int64, certifiedHeader, events 
 	if s.prepareAppendBesideSync(r) != nil {
 		return
 	}
-	stored := compressRecord(r, &s.commitBuffer)
+	stored := s.compressCommit(r)
 	s.appendRecords(func() {
 		block := s.uncommitted.findBlock(height)
 		if hasBlock := block.location.size > 0; !hasBlock || height != s.active.endHeight() {

@@ -1,6 +1,9 @@
 package storage
 
 import (
+	"maps"
+	"unsafe"
+
 	"github.com/klauspost/compress/s2"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
@@ -32,6 +35,37 @@ func compressRecord(r record, buffer *[]byte) record {
 	if len(compressed) < len(*field) {
 		*field, r.isCompressed = compressed, true
 	}
+	return r
+}
+
+// preparedEvents is the result of PrepareCommit. stored is a commit record with no other field.
+type preparedEvents struct {
+	events []byte
+	stored record
+}
+
+// PrepareCommit compresses events, so that an AppendCommit at height with the same slice need not.
+// The caller must not modify events afterwards. It is concurrent.
+func (s *Store) PrepareCommit(height uint64, events []byte) {
+	if isReplayed := height <= s.CommittedHeight(); isReplayed || len(events) < minCompressedBytes {
+		return
+	}
+	stored := compressRecord(record{kind: recordCommit, fields: [3][]byte{nil, events}}, new([]byte))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.preparedEvents[height] = preparedEvents{events, stored}
+}
+
+// compressCommit is compressRecord, unless PrepareCommit has done that work.
+func (s *Store) compressCommit(r record) record {
+	s.mutex.Lock()
+	prepared, events := s.preparedEvents[r.height], r.getBulkField()
+	maps.DeleteFunc(s.preparedEvents, func(height uint64, _ preparedEvents) bool { return height <= r.height })
+	s.mutex.Unlock()
+	if len(prepared.events) != len(*events) || unsafe.SliceData(prepared.events) != unsafe.SliceData(*events) {
+		return compressRecord(r, &s.commitBuffer)
+	}
+	*events, r.isCompressed = *prepared.stored.getBulkField(), prepared.stored.isCompressed
 	return r
 }
 

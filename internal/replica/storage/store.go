@@ -106,7 +106,8 @@ type Store struct {
 	active           *segment
 	output           *appender
 	uncommitted      uncommittedBlocks
-	hasUnsynced      bool // records other than markers await a sync
+	preparedEvents   map[uint64]preparedEvents // by height
+	hasUnsynced      bool                      // records other than markers await a sync
 	rolloverSize     int64
 	pruneLimit       uint64
 	pruneLimitTime   int64
@@ -144,7 +145,7 @@ func lockStore(directory FS, options Options) (*Store, []string, error) {
 	logger := cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	return &Store{
 		directory: dataVolume, volumes: directory, options: options, lock: lock, mayHaveTask: true, archiveCache: newArchiveCache(),
-		logger: logger, dataFiles: newDataFileSet(dataVolume, logger),
+		logger: logger, dataFiles: newDataFileSet(dataVolume, logger), preparedEvents: map[uint64]preparedEvents{},
 		pruneLimit: math.MaxUint64, pruneLimitTime: math.MaxInt64, leasedHeight: math.MaxUint64,
 	}, names, nil
 }

@@ -182,3 +182,21 @@ func TestCommitsRunBesideLockedBlocksAndRollovers(t *testing.T) {
 		t.Errorf("the committed height is %d, expected %d with the appended blocks", contents.committedHeight, lastHeight)
 	}
 }
+
+func TestPreparedEventsApplyOnlyToTheirOwnCommit(t *testing.T) {
+	directory := memfs.New(1)
+	store, events := createStore(t, directory, storage.Options{}), [][]byte{makeCompressibleBytes(1, 5000), makeCompressibleBytes(2, 5000)}
+	store.AppendLockedBlocks(1, [][]byte{makeBlock(1), makeBlock(2)}, []byte("lock"))
+	store.PrepareCommit(1, events[0])
+	store.PrepareCommit(2, events[0]) // The block of these events is reverted.
+	for index := range events {
+		store.AppendCommit(uint64(index+1), 1, []byte("header"), events[index], nil)
+	}
+	requireNoError(t, store.Close())
+	store = openStore(t, directory, storage.Options{})
+	for index, expected := range events {
+		if _, actual, err := store.ReadCommit(uint64(index + 1)); err != nil || !bytes.Equal(actual, expected) {
+			t.Errorf("height %d has other events than the appended ones, and error %v", index+1, err)
+		}
+	}
+}
