@@ -5,6 +5,20 @@ package api
 // archive lacks that block. Only the ledger's operator and auditors may ask.
 const QueryIssuance = "issuance"
 
+// QueryNonASCIIWarrants takes a JSON list of up to MaxWarrantDigitKeys keys like those of HistoryQuery.WarrantDigitKeys, and returns
+// a list of NonASCIIWarrant. It needs no archive, and omits the warrants of earlier releases. Only the ledger's operator and auditors may ask.
+const QueryNonASCIIWarrants = "non_ascii_warrants"
+
+// MaxWarrantDigitKeys bounds one QueryNonASCIIWarrants.
+const MaxWarrantDigitKeys = 256
+
+// NonASCIIWarrant is an issued warrant whose number a wrong encoding can change.
+type NonASCIIWarrant struct {
+	Number   string `json:"number"`
+	Kind     string `json:"kind"`
+	Quantity uint64 `json:"quantity,string"`
+}
+
 // QueryWarrantMigration has no parameters and returns a WarrantMigration. Only the
 // ledger's operator and auditors may ask.
 const QueryWarrantMigration = "warrant_migration"

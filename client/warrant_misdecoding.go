@@ -38,7 +38,7 @@ func dependsOnEncoding(warrant message.Warrant) bool {
 
 // CheckWarrantNumbers returns ErrMisdecodedWarrant if one of warrants is new at issuer, but may be an issued warrant whose number
 // was read with another encoding. Submit calls it. It sends nothing if all numbers are ASCII, and otherwise needs
-// the certificate of the operator of issuer or of an auditor. It does not see the issuances that issuer has pruned.
+// the certificate of the operator of issuer or of an auditor. It does not see the pruned issuances of an earlier release.
 //
 // A list is decoded as a whole, so the warrants of one list are not compared with each other. If warrants
 // is only part of a list, list holds all its numbers.
@@ -52,15 +52,15 @@ func (c *Client) CheckWarrantNumbers(ctx context.Context, issuer label.LedgerID,
 		}
 	}
 	isIssued, similarNumbers := map[string]bool{}, map[*message.Warrant]string{}
-	err := c.visitIssuances(ctx, issuer, slices.Sorted(maps.Keys(warrantsByKey)), func(number string, state *receipt.State) {
-		skeleton := message.ComputeWarrantSkeleton(number)
+	err := c.visitIssuances(ctx, issuer, slices.Sorted(maps.Keys(warrantsByKey)), func(issued api.NonASCIIWarrant) {
+		skeleton := message.ComputeWarrantSkeleton(issued.Number)
 		isIssued[skeleton] = true
 		if isListed[skeleton] || list[skeleton] {
 			return
 		}
-		for _, warrant := range warrantsByKey[indexkey.ForWarrantDigits(number, state.Backing.Total())] {
-			if mayBeSameKind(warrant.Kind, state.Kind) && identifier.MayBeMisdecodingOf(warrant.Number, number) {
-				similarNumbers[warrant] = number
+		for _, warrant := range warrantsByKey[indexkey.ForWarrantDigits(issued.Number, issued.Quantity)] {
+			if mayBeSameKind(warrant.Kind, issued.Kind) && identifier.MayBeMisdecodingOf(warrant.Number, issued.Number) {
+				similarNumbers[warrant] = issued.Number
 			}
 		}
 	})
@@ -93,8 +93,17 @@ func mayBeSameKind(kind, other string) bool {
 	return receipt.NormalizeKind(kind) == receipt.NormalizeKind(other) || identifier.DependsOnEncoding(kind) && identifier.DependsOnEncoding(other)
 }
 
-// visitIssuances visits the archived warrants whose indexkey.ForWarrantDigits is among keys.
-func (c *Client) visitIssuances(ctx context.Context, issuer label.LedgerID, keys []uint64, visit func(number string, state *receipt.State)) error {
+// visitIssuances visits the warrants whose indexkey.ForWarrantDigits is among keys. It visits those twice that are both in the state and in the archive.
+func (c *Client) visitIssuances(ctx context.Context, issuer label.LedgerID, keys []uint64, visit func(api.NonASCIIWarrant)) error {
+	for chunk := range slices.Chunk(keys, api.MaxWarrantDigitKeys) {
+		warrants, err := queryMatchingJSON[[]api.NonASCIIWarrant](ctx, c, issuer, api.QueryNonASCIIWarrants, encodeQuery(chunk))
+		if err != nil {
+			return err
+		}
+		for _, warrant := range warrants {
+			visit(warrant)
+		}
+	}
 	if len(keys) == 0 {
 		return nil
 	}
@@ -114,7 +123,8 @@ func (c *Client) visitIssuances(ctx context.Context, issuer label.LedgerID, keys
 			}
 			for index := range events {
 				if event := &events[index].Details; len(event.Warrants) == 1 && len(event.Receipts) == 1 {
-					visit(event.Warrants[0].Number, &event.Receipts[0].State)
+					state := &event.Receipts[0].State
+					visit(api.NonASCIIWarrant{Number: event.Warrants[0].Number, Kind: state.Kind, Quantity: state.Backing.Total()})
 				}
 			}
 			lastHeight = page.lastHeight

@@ -12,6 +12,19 @@ func (s *Service) handleIssuance(q request) (response, error) {
 	return response{build: func() ([]byte, error) { return findIssuanceDigests(q.meter, number, indexKeys) }}, nil
 }
 
+func (s *Service) handleNonASCIIWarrants(_ request, digitKeys []uint64) (response, error) {
+	if len(digitKeys) > api.MaxWarrantDigitKeys {
+		return response{}, newError(api.ErrorCode_INVALID, "the query has %d keys, limit is %d", len(digitKeys), api.MaxWarrantDigitKeys)
+	}
+	var warrants []api.NonASCIIWarrant
+	for _, key := range digitKeys {
+		s.config.Ledger.VisitNonASCIIWarrants(key, func(number, kind string, quantity uint64) {
+			warrants = append(warrants, api.NonASCIIWarrant{Number: number, Kind: kind, Quantity: quantity})
+		})
+	}
+	return newJSONResponse(warrants), nil
+}
+
 func (s *Service) handleWarrantMigration(request) (response, error) {
 	progress := s.config.Ledger.GetWarrantMigration()
 	return newJSONResponse(api.WarrantMigration{

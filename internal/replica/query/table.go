@@ -70,6 +70,7 @@ var definitions = map[string]definition{
 	api.QueryActivity:         {roleAny, costState | costArchive, (*Service).handleActivity},
 	api.QueryBacklog:          {roleOperator, costState | costTables | costScan, (*Service).handleBacklog},
 	api.QueryWarrantMigration: {roleOperator, costState | costTables, (*Service).handleWarrantMigration},
+	api.QueryNonASCIIWarrants: {roleOperator, costState | costTables | costScan, decodeJSON((*Service).handleNonASCIIWarrants)},
 	api.QueryIssuance:         {roleOperator, costState | costTables | costArchive, (*Service).handleIssuance},
 
 	auditquery.QueryFaults:       {roleAny, costNone, (*Service).handleFaults},

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/text/encoding/charmap"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -71,6 +72,18 @@ func TestMisdecodedWarrantIsNotIssuedAgain(t *testing.T) {
 	}
 	requireNoError(t, network.Start(newContext(t)))
 	requireContains(t, user.importWarrants(1, []string{"MALM√ñ-2"}).stderr, misdecodingCause)
+}
+
+func TestMisdecodedWarrantIsNotIssuedAgainAfterPruning(t *testing.T) {
+	t.Parallel()
+	user, _ := startDevnet(t, "--ledgers", "1", "--retention-size", "1MiB")
+	user.createKey("alice")
+	user.importWarrants(0, []string{"MALMÖ-1", "КУРСК-1"})
+	user.newOwner().pruneArchives(label.NewSet(0))
+	for _, number := range []string{"MALM√ñ-1", "ÊÓÐÑÊ-1"} {
+		requireContains(t, user.importWarrants(1, []string{number}).stderr, misdecodingCause)
+	}
+	requireContains(t, user.importWarrants(0, []string{"MALMÖ-1", "MALMÖ-2"}, "--skip-comparison").stdout, "Issued: 1")
 }
 
 // The list needs several queries, and its issuances several pages.

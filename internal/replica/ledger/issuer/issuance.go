@@ -65,6 +65,7 @@ func (r *Rules) HandleIssue(id receipt.OrderID, issuance *Issuance) {
 			continue
 		}
 		r.warrants.recordIssuance(hashes)
+		r.warrants.maybeRecordNonASCIIWarrant(warrant)
 		r.createReceipt(&created, &issuance.states[index])
 		r.Output.AddIndexKey(indexkey.ForWarrantHash(hashes.normalized))
 		event.Warrants = append(event.Warrants, warrant.Details())

@@ -32,6 +32,7 @@ type warrantTables struct {
 	normalized *table.Table // hash of a normalized number
 	spellings  *table.Table // hash of a normalized number -> archive index keys of its other spellings
 	migration  *table.Table // gapsAcceptedKey
+	nonASCII   *table.Table // indexkey.ForWarrantDigits -> the number, kind and quantity of each warrant
 }
 
 func declareWarrantTables(store *table.Store, hotBytes int) warrantTables {
@@ -40,6 +41,7 @@ func declareWarrantTables(store *table.Store, hotBytes int) warrantTables {
 		normalized: store.NewTable("normalized_warrants", warrantKeySize, 0).MoveToColdFilesAbove(hotBytes),
 		spellings:  store.NewBlobTable("warrant_spellings", warrantKeySize),
 		migration:  store.NewTable("warrant_migration", len(gapsAcceptedKey), 0),
+		nonASCII:   store.NewBlobTable("non_ascii_warrants", indexKeySize).SpillAbove(hotBytes),
 	}
 }
 
