@@ -45,6 +45,7 @@ func newAuditCommand(env *environment) *cobra.Command {
 				options.FirstReplica, options.MaxReceipts, proof.ReplicaCount)
 		}
 		env.startServiceLog()
+		adviseHugeHeapOnce()
 		s, err := env.openSession()
 		if err != nil {
 			return err

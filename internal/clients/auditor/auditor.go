@@ -190,10 +190,10 @@ func (a *auditor) reportEvictions() {
 
 // auditBlock reports whether the block has a Return, for which the caller must call addRestorations.
 func (a *auditor) auditBlock(receiver label.LedgerID, height uint64, block []byte, isOld bool) (hasReturn bool) {
-	a.progress.mutex.Lock()
-	defer a.progress.mutex.Unlock()
+	a.progress.blockMutex.RLock()
+	defer a.progress.blockMutex.RUnlock()
 	// Lagging replicas can start a follower below the end of the checkpoint.
-	isNew := a.progress.ledgers[receiver].audited.addHeight(height)
+	isNew := a.progress.markAudited(receiver, height)
 	if !isNew {
 		return false
 	}
@@ -203,6 +203,8 @@ func (a *auditor) auditBlock(receiver label.LedgerID, height uint64, block []byt
 	}
 	a.observationCount.Add(float64(counts.observationCount))
 	a.suspectCount.Add(float64(len(suspects)))
+	a.progress.mutex.Lock()
+	defer a.progress.mutex.Unlock()
 	for _, suspect := range suspects {
 		a.queueSuspect(suspect, isOld)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/transition"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/label"
@@ -127,6 +128,22 @@ func TestLyingReplicaNeitherHidesNorInventsObservations(t *testing.T) {
 				t.Fatalf("suspect count is %d, expected 1", len(f.suspects[0]))
 			}
 		})
+	}
+}
+
+func TestFollowerReadsFullPagesAtOnceWhileItCatchesUp(t *testing.T) {
+	factory := promauto.With(nil)
+	f := newFollower(newAuditor(nil, DefaultOptions(), slog.New(slog.DiscardHandler), factory), 1, factory)
+	f.height = 0
+	items := [][]byte{codec.AppendBytes([]byte{1, 0}, make([]byte, 33*(auditquery.PageBytes/33+1)))}
+	for index, poll := range []struct {
+		honestHeight uint64
+		isCatchingUp bool
+	}{{20, true}, {20, true}, {22, false}} {
+		delay := f.auditPages(&auditquery.Page{Height: poll.honestHeight, Items: items}, &auditquery.Page{Height: 20, Items: items})
+		if (delay == 0) != poll.isCatchingUp || (f.firstReplica == 0) != poll.isCatchingUp {
+			t.Fatalf("poll %d: delay is %v and first replica is %d, expected 0 for both only while the backlog falls", index, delay, f.firstReplica)
+		}
 	}
 }
 

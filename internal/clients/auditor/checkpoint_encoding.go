@@ -18,6 +18,8 @@ const encodedEntryBytes = 18
 func (a *auditor) appendState(buffer []byte) []byte {
 	a.stageMutex.Lock()
 	defer a.stageMutex.Unlock()
+	a.progress.blockMutex.Lock()
+	defer a.progress.blockMutex.Unlock()
 	a.progress.mutex.Lock()
 	defer a.progress.mutex.Unlock()
 	buffer = appendWords(buffer, uint64(receipt.NewTimestamp(a.startTime)), uint64(a.backfillStage.Load()))
@@ -83,9 +85,8 @@ func (p *ledgerProgress) decodeState(reader *codec.Reader) {
 	}
 }
 
+// appendState must not run beside addBlock.
 func (t *tracker) appendState(buffer []byte) []byte {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	entryCount := t.batches.countEntries() + t.outcomes.countEntries() + t.exports.chunks.countEntries() + 2*t.exports.receipts.countEntries()
 	buffer = appendWords(slices.Grow(buffer, entryCount*encodedEntryBytes), t.seed[:]...)
 	buffer = t.batches.appendState(buffer, func(buffer []byte, _ struct{}) []byte { return buffer })

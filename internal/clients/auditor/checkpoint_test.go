@@ -142,7 +142,9 @@ func BenchmarkCheckpoint(b *testing.B) {
 	for index := range uint64(receiptCount) {
 		subject := proof.Subject{Receipt: receipt.ID(appendWords(nil, 0, index)), Version: index % 20}
 		a.tracker.paths.addMove(subject.Receipt, newMove(subject.Version, false, 0, 1), false, time.Time{})
-		a.tracker.addObservation(1, &auditquery.Observation{Kind: message.KindExport, Subject: subject}, false)
+		export := keyedObservation{Observation: auditquery.Observation{Kind: message.KindExport, Subject: subject}}
+		export.key, export.route = a.tracker.hashExport(1, &export.Observation)
+		a.tracker.addExports(1, []keyedObservation{export}, false)
 	}
 	restartAuditor(b, a)
 	b.Run("encode", func(b *testing.B) {

@@ -41,6 +41,8 @@ type follower struct {
 	returnHeights []uint64
 	// target is what the oldest poll that is not audited completely has reported. Its time is zero if there is none.
 	target pollResult
+	// backlogs has, if the last page was full, the number of blocks that each of the two replicas had beyond it.
+	backlogs [2]uint64
 }
 
 type pollResult struct {
@@ -158,15 +160,19 @@ func (f *follower) auditPages(first, second *auditquery.Page) time.Duration {
 		f.height = lowest
 		return 0
 	}
-	blockCount := 0
+	blockCount, byteCount := 0, 0
 	for ; blockCount < min(len(first.Items), len(second.Items)) && bytes.Equal(first.Items[blockCount], second.Items[blockCount]); blockCount++ {
 		f.height++
+		byteCount += len(first.Items[blockCount])
 		hasReturn := f.auditBlock(f.ledger, f.height, first.Items[blockCount], false)
 		if hasReturn {
 			f.returnHeights = append(f.returnHeights, f.height)
 		}
 	}
+	isCatchingUp := f.updateBacklogs(byteCount >= auditquery.PageBytes && lowest > f.height, first.Height, second.Height)
 	switch {
+	case isCatchingUp: // Another pair would have to read its archive.
+		return 0
 	case highest > f.height && (blockCount == 0 || highest-f.height > maxHeightDifference):
 		f.firstReplica++
 		return pollInterval / proof.ReplicaCount
@@ -175,4 +181,16 @@ func (f *follower) auditPages(first, second *auditquery.Page) time.Duration {
 	default:
 		return pollInterval
 	}
+}
+
+// updateBacklogs reports whether full pages gain on both replicas' heights. One of these
+// is true, so a lying replica cannot keep the follower behind by sending its pages slowly.
+func (f *follower) updateBacklogs(isPageFull bool, firstHeight, secondHeight uint64) (isCatchingUp bool) {
+	previous, current := f.backlogs, [2]uint64{firstHeight - f.height, secondHeight - f.height}
+	isCatchingUp = isPageFull && (previous == [2]uint64{} || current[0] < previous[0] && current[1] < previous[1])
+	f.backlogs = [2]uint64{}
+	if isCatchingUp {
+		f.backlogs = current
+	}
+	return isCatchingUp
 }

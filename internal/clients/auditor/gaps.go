@@ -104,11 +104,13 @@ func (a *auditor) takeDuePath(schedule *gapSchedule, ledgers label.Set, now time
 	runningCounts := schedule.countRunningInvestigations()
 	taken, found := a.tracker.paths.takeBrokenPath(schedule.nextExporter, now.Add(gapRetryDelay), func(broken brokenPath) bool {
 		age, since := now.Sub(broken.since), broken.since.UnixNano()
+		if age <= brokenPathDelay {
+			return false
+		}
 		if _, isRunning := schedule.runningIDs.Load(broken.id); isRunning || isLagging(broken) && now.Before(schedule.nextLaggingTime) {
 			return false
 		}
-		return runningCounts[broken.exporter] < maxRunningInvestigations &&
-			age > brokenPathDelay && (a.caughtUpAt[broken.exporter].Load() > since || age > laggingFeedDelay)
+		return runningCounts[broken.exporter] < maxRunningInvestigations && (a.caughtUpAt[broken.exporter].Load() > since || age > laggingFeedDelay)
 	})
 	if !found {
 		return taken, false

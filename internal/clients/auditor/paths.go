@@ -2,6 +2,7 @@ package auditor
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -102,9 +103,32 @@ func (t *pathTracker) joinPaths(known, added path) (joined path, exporter label.
 func (t *pathTracker) addMove(id receipt.ID, move pathSpan, isOld bool, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.addKeyedMove(t.seed.hashBytes(id[:]), id, move, isOld, now)
+}
+
+// addExports is addMove for the Exports that receiver has received.
+func (t *pathTracker) addExports(receiver label.LedgerID, exports []keyedObservation, isOld bool, now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var keys [prefetchCount]uint64
+	for chunk := range slices.Chunk(exports, prefetchCount) {
+		for index := range chunk {
+			keys[index] = t.seed.hashBytes(chunk[index].Subject.Receipt[:])
+		}
+		for _, key := range keys[:len(chunk)] {
+			t.spans.prefetchKey(key)
+		}
+		for index := range chunk {
+			subject := &chunk[index].Subject
+			t.addKeyedMove(keys[index], subject.Receipt, newMove(subject.Version, false, chunk[index].Author, receiver), isOld, now)
+		}
+	}
+}
+
+func (t *pathTracker) addKeyedMove(key uint64, id receipt.ID, move pathSpan, isOld bool, now time.Time) {
 	added := path{pathSpan: move}
 	if !isOld {
-		t.addPath(id, added, false, now)
+		t.addPath(key, id, added, false, now)
 		return
 	}
 	known, found := t.oldPaths[id]
@@ -118,9 +142,8 @@ func (t *pathTracker) addMove(id receipt.ID, move pathSpan, isOld bool, now time
 	}
 }
 
-// addPath needs the mutex. It returns the key of id, and whether the receipt's path has become broken.
-func (t *pathTracker) addPath(id receipt.ID, added path, isOld bool, now time.Time) (key uint64, isNewlyBroken bool) {
-	key = t.seed.hashBytes(id[:])
+// addPath needs the mutex. It takes the key of id, and reports whether the receipt's path has become broken.
+func (t *pathTracker) addPath(key uint64, id receipt.ID, added path, isOld bool, now time.Time) (isNewlyBroken bool) {
 	t.maybeDetachSpan(key, id)
 	joined, exporter := added, added.low.ledger
 	if known, found := t.spans.getValue(key); found {
@@ -128,7 +151,7 @@ func (t *pathTracker) addPath(id receipt.ID, added path, isOld bool, now time.Ti
 	}
 	t.spans.setValue(key, joined.pathSpan, isOld)
 	if joined.imbalance == 0 {
-		return key, false
+		return false
 	}
 	broken, wasBroken := t.broken[key]
 	broken.imbalance += joined.imbalance
@@ -143,11 +166,11 @@ func (t *pathTracker) addPath(id receipt.ID, added path, isOld bool, now time.Ti
 		delete(t.broken, key)
 	case wasBroken || len(t.broken) < maxBrokenPaths:
 		t.broken[key] = broken
-		return key, !wasBroken
+		return !wasBroken
 	default:
 		t.droppedCount++
 	}
-	return key, false
+	return false
 }
 
 // breakPath schedules an investigation of id, whose path an invented move in a feed may have connected.
@@ -170,7 +193,8 @@ func (t *pathTracker) joinOldPaths(now time.Time) {
 	brokenCount := 0
 	for id, old := range oldPaths {
 		t.mutex.Lock()
-		key, isNewlyBroken := t.addPath(id, old, true, now)
+		key := t.seed.hashBytes(id[:])
+		isNewlyBroken := t.addPath(key, id, old, true, now)
 		if isNewlyBroken && brokenCount == maxOldBrokenPaths {
 			delete(t.broken, key)
 			t.droppedCount++

@@ -12,9 +12,10 @@ import (
 
 // progress says which blocks the tracker reflects, and which work from them a restart must repeat.
 type progress struct {
-	// mutex is also held while a block is added to the tracker, so that a checkpoint has all of it or nothing.
-	mutex   sync.Mutex
-	ledgers [label.MaxLedgers]ledgerProgress
+	// blockMutex is shared while blocks are added to the tracker, so that a checkpoint has all of each or nothing. It is taken before mutex.
+	blockMutex sync.RWMutex
+	mutex      sync.Mutex
+	ledgers    [label.MaxLedgers]ledgerProgress
 	// suspects are queued or under investigation, or gave evidence, which may not have reached a ledger yet.
 	suspects map[auditquery.Observation]observationClass
 }
@@ -33,6 +34,13 @@ func newProgress() *progress {
 		p.ledgers[ledger].returnHeights = map[uint64]bool{}
 	}
 	return p
+}
+
+// markAudited reports whether the block is new.
+func (p *progress) markAudited(ledger label.LedgerID, height uint64) (isNew bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.ledgers[ledger].audited.addHeight(height)
 }
 
 // listUnaudited returns the blocks of ledger within bounds that are not audited, and all of its returnHeights.

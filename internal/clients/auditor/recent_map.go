@@ -20,6 +20,14 @@ func (m *recentMap[V]) getValue(key uint64) (value V, found bool) {
 	return value, found
 }
 
+// prefetchCount is the number of keys whose entries are loaded together.
+const prefetchCount = 64
+
+// prefetchKey loads the entry of key into the CPU's cache. In a loop of its own, the misses overlap.
+func (m *recentMap[V]) prefetchKey(key uint64) {
+	_, _ = m.current[key], m.previous[key]
+}
+
 func (m *recentMap[V]) countEntries() int { return len(m.current) + len(m.previous) }
 
 func (m *recentMap[V]) deleteKey(key uint64) {
