@@ -89,7 +89,7 @@ func (p *AlertProgress) appendAlerts(alerts []Alert, holdings alertHoldings, unr
 	compareKeys := func(a, b receipt.ID) int { return bytes.Compare(a[:], b[:]) }
 	slices.SortFunc(holdings.views, func(a, b *message.ReceiptView) int { return compareKeys(a.ComputeKey(), b.ComputeKey()) })
 	for _, view := range holdings.views {
-		answeredBy := holdings.selectEarlierDisputes(view, p.Missed.Intersect(unreported.Disputed))
+		answeredBy := holdings.selectEarlierDisputes(view, unreported.Disputed)
 		alert := Alert{view, view.Label.Ledgers().Intersect(unreported.Faulty), view.Label.DisputedBy.Intersect(unreported.Disputed).Union(answeredBy), answeredBy}
 		switch {
 		case alert.TaintedBy.IsEmpty() && alert.DisputedBy.IsEmpty():

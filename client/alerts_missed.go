@@ -55,10 +55,11 @@ func identifyCopy(view *message.ReceiptView) receiptCopy {
 	return receiptCopy{view.State.ID, listing.ComputeVariant(&view.State)}
 }
 
-// selectEarlierDisputes returns those of missed that disputed view while the owner held it, and no longer do.
-func (h *alertHoldings) selectEarlierDisputes(view *message.ReceiptView, missed label.Set) (exporters label.Set) {
-	for exporter := range missed.Intersect(view.Label.Ledgers()).Subtract(view.Label.DisputedBy).All() {
-		if h.arrivalHeights[identifyCopy(view)] <= h.answerHeights[exporter] {
+// selectEarlierDisputes returns those of unreported that disputed view while the owner held it, and no longer do.
+// One without an answer height has answered between the poll and the listing.
+func (h *alertHoldings) selectEarlierDisputes(view *message.ReceiptView, unreported label.Set) (exporters label.Set) {
+	for exporter := range unreported.Intersect(view.Label.Ledgers()).Subtract(view.Label.DisputedBy).All() {
+		if answerHeight, isMissed := h.answerHeights[exporter]; !isMissed || h.arrivalHeights[identifyCopy(view)] <= answerHeight {
 			exporters.Add(exporter)
 		}
 	}

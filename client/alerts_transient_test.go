@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -51,15 +50,13 @@ func TestDisputeThatEndsBetweenTwoReadsIsAlerted(t *testing.T) {
 }
 
 func TestDisputeThatEndsBetweenPollAndListingIsAlerted(t *testing.T) {
-	knownbug.ExpectFailure(t, "alert count is 0", func(t *testing.T) {
-		network, cursor := startFakeNetwork(t), []byte("{}")
-		polled := api.SuspectsResult{Suspects: api.Suspects{Disputed: label.NewSet(sourceLedger)}, OpenedHeights: map[label.LedgerID]uint64{sourceLedger: 20}}
-		answered := api.SuspectsResult{Answered: map[label.LedgerID]api.AnsweredChallenge{sourceLedger: {OpenedHeight: 20, AnswerHeight: 25}}}
-		alerts := append(readAlertPages(t, network, polled, label.Set{}, &cursor), readAlertPages(t, network, answered, label.Set{}, &cursor)...)
-		if len(alerts) != 3 {
-			t.Errorf("alert count is %d, expected 3", len(alerts))
-		}
-	})
+	network, cursor := startFakeNetwork(t), []byte("{}")
+	polled := api.SuspectsResult{Suspects: api.Suspects{Disputed: label.NewSet(sourceLedger)}, OpenedHeights: map[label.LedgerID]uint64{sourceLedger: 20}}
+	answered := api.SuspectsResult{Answered: map[label.LedgerID]api.AnsweredChallenge{sourceLedger: {OpenedHeight: 20, AnswerHeight: 25}}}
+	alerts := append(readAlertPages(t, network, polled, label.Set{}, &cursor), readAlertPages(t, network, answered, label.Set{}, &cursor)...)
+	if len(alerts) != 3 {
+		t.Errorf("alert count is %d, expected 3", len(alerts))
+	}
 }
 
 // readAlertPages reads one alert at a time from a ledger that reports suspects, and advances the encoded AlertPosition in cursor.
