@@ -45,7 +45,7 @@ type History struct {
 	Unavailable label.Set
 	// Retired holds the retired ledgers that the receipts have passed through. Their events are missing.
 	Retired label.Set
-	// RetiredSteps holds the merges and splits at those ledgers, as the issuers have recorded them.
+	// RetiredSteps holds the transfers, merges and splits at those ledgers, as the issuers have recorded them.
 	RetiredSteps []api.RetiredStep
 	// IsTruncated reports that MaxHistoryEvents cut off the oldest events.
 	IsTruncated bool

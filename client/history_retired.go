@@ -8,25 +8,29 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // retiredStepsTimeout is how long a history waits for one round of api.QueryRetiredSteps.
 const retiredStepsTimeout = 10 * time.Second
 
-// retiredStepSearch follows the receipts of one history through the merges and splits at
+// retiredStepSearch follows the receipts of one history through the steps at
 // retired ledgers, of which only the issuers' archives have a record.
 type retiredStepSearch struct {
 	client    *Client
 	history   *History
+	id        receipt.ID
 	unqueried []receipt.ID
-	// isDescendant holds the history's receipt and those made from it. isListed holds the first output of each step.
-	isAdded, isDescendant, isListed map[receipt.ID]bool
+	// isDescendant holds the history's receipt and those made from it.
+	isAdded, isDescendant map[receipt.ID]bool
+	// isListed holds the first output of each step.
+	isListed map[message.ReceiptVersion]bool
 }
 
 func newRetiredStepSearch(c *Client, history *History, id receipt.ID) *retiredStepSearch {
 	return &retiredStepSearch{
-		client: c, history: history, isAdded: map[receipt.ID]bool{}, isDescendant: map[receipt.ID]bool{id: true}, isListed: map[receipt.ID]bool{},
+		client: c, history: history, id: id, isAdded: map[receipt.ID]bool{}, isDescendant: map[receipt.ID]bool{id: true}, isListed: map[message.ReceiptVersion]bool{},
 	}
 }
 
@@ -48,10 +52,17 @@ func (s *retiredStepSearch) collectSteps(ctx context.Context, visitAncestor func
 }
 
 func (s *retiredStepSearch) maybeAddStep(step api.RetiredStep, visitAncestor func(label.LedgerID, receipt.ID)) {
-	if len(step.Outputs) == 0 || s.isListed[step.Outputs[0]] || !s.client.keyring.RetiredLedgers().Contains(step.Ledger) {
+	if len(step.Outputs) == 0 || !s.client.keyring.RetiredLedgers().Contains(step.Ledger) {
 		return
 	}
-	s.isListed[step.Outputs[0]], s.history.RetiredSteps = true, append(s.history.RetiredSteps, step)
+	output := message.ReceiptVersion{ID: step.Outputs[0], Version: step.Version}
+	if s.isListed[output] || step.IsTransfer() && (output.ID != s.id && s.isDescendant[output.ID] || len(s.isListed) >= MaxHistoryEvents) {
+		return
+	}
+	s.isListed[output], s.history.RetiredSteps = true, append(s.history.RetiredSteps, step)
+	if step.IsTransfer() {
+		return
+	}
 	if slices.ContainsFunc(step.Inputs, func(id receipt.ID) bool { return s.isDescendant[id] }) {
 		for _, id := range step.Outputs {
 			s.isDescendant[id] = true

@@ -73,7 +73,11 @@ func (d *describer) writeHistory(output io.Writer, history *display.History) {
 		fmt.Fprintf(output, "\nThe events at retired ledgers are missing: %s.\n", display.DescribeLedgers(d.manifest, history.RetiredLedgers))
 	}
 	for _, step := range history.RetiredSteps {
-		fmt.Fprintf(output, "%s had reported a %s of %v into %v.\n", d.manifest.DescribeLedger(step.Ledger), escapeText(step.Type), step.Inputs, step.Outputs)
+		if ledger := d.manifest.DescribeLedger(step.Ledger); step.IsTransfer() {
+			fmt.Fprintf(output, "%s had reported a transfer of %v to %v, as version %d.\n", ledger, step.Outputs[0], step.Owner, step.Version)
+		} else {
+			fmt.Fprintf(output, "%s had reported a %s of %v into %v.\n", ledger, escapeText(step.Type), step.Inputs, step.Outputs)
+		}
 	}
 	if history.Truncated {
 		fmt.Fprintf(output, "\nThe history is incomplete: it exceeds the limit of %d events.\n", client.MaxHistoryEvents)

@@ -60,7 +60,7 @@ type History struct {
 	Truncated          bool      `json:"truncated"`
 	// ControllerUnverified is that of the Receipt at which the history starts.
 	ControllerUnverified bool `json:"controller_unverified,omitempty"`
-	// RetiredSteps holds the merges and splits at RetiredLedgers.
+	// RetiredSteps holds the transfers, merges and splits at RetiredLedgers.
 	RetiredSteps []api.RetiredStep `json:"retired_steps,omitempty"`
 	// Shares is that of the Receipt at which the history starts.
 	Shares []client.RetiredShare `json:"shares,omitempty"`

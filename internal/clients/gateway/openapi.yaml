@@ -729,12 +729,14 @@ components:
         shares: {$ref: "#/components/schemas/RetiredShares"}
         retired_steps:
           type: array
-          description: The merges and splits at retired ledgers, as the issuers have recorded them.
+          description: The transfers, merges and splits at retired ledgers, as the issuers have recorded them.
           items:
             type: object
             properties:
               ledger: {$ref: "#/components/schemas/Ledger"}
-              type: {type: string, enum: [merge, split]}
+              type: {type: string, enum: [transfer, merge, split]}
+              version: {type: integer, description: The version that a transfer has produced.}
+              owner_address: {type: string, description: The address of the owner after a transfer.}
               inputs: {type: array, items: {$ref: "#/components/schemas/ReceiptID"}}
               outputs: {type: array, items: {$ref: "#/components/schemas/ReceiptID"}}
         pruned_ledgers: {$ref: "#/components/schemas/Ledgers"}

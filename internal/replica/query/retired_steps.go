@@ -32,6 +32,7 @@ func searchRetiredSteps(store archive.Store, network receipt.NetworkID, paramete
 	firstHeight, _ := store.FirstHeight()
 	// An honest ledger produces an ID once and consumes it once.
 	maxStepCount := 2 * len(parameters.ReceiptIDs)
+	var transfers []reportedStep
 	for _, height := range heights {
 		if height < firstHeight || height > parameters.Height {
 			continue
@@ -45,33 +46,48 @@ func searchRetiredSteps(store archive.Store, network receipt.NetworkID, paramete
 			return nil, err
 		}
 		for _, step := range listRetiredSteps(network, parameters.Retired, archive.IterateMessages(deliveries, payload.Requests)) {
-			if len(steps) == maxStepCount || !slices.ContainsFunc(slices.Concat(step.Inputs, step.Outputs), func(id receipt.ID) bool { return isSelected[id] }) ||
-				slices.ContainsFunc(steps, func(listed api.RetiredStep) bool { return listed.Outputs[0] == step.Outputs[0] }) {
-				continue
+			switch {
+			case !slices.ContainsFunc(slices.Concat(step.Inputs, step.Outputs), func(id receipt.ID) bool { return isSelected[id] }):
+			case step.IsTransfer():
+				transfers = append(transfers[max(len(transfers)+1-api.MaxRetiredTransfers, 0):], step)
+			case len(steps) < maxStepCount:
+				steps, err = maybeAppendStep(steps, &step, store, parameters.Height)
 			}
-			if !step.isSettled {
-				registration, err := archive.SearchRegistration(store, step.orderID)
-				if err != nil {
-					return nil, err
-				}
-				step.isSettled = registration.Events != nil && registration.Events.Certified.Header.Height <= parameters.Height
-			}
-			if step.isSettled {
-				steps = append(steps, step.RetiredStep)
+			if err != nil {
+				return nil, err
 			}
 		}
 	}
-	return steps, nil
+	for index := 0; index < len(transfers) && err == nil; index++ {
+		steps, err = maybeAppendStep(steps, &transfers[index], store, parameters.Height)
+	}
+	return steps, err
 }
 
-// reportedStep is a merge or split in a Settle or, unless isSettled, in an Export.
+// maybeAppendStep appends step if it is new and had settled by height.
+func maybeAppendStep(steps []api.RetiredStep, step *reportedStep, store archive.Store, height uint64) ([]api.RetiredStep, error) {
+	if slices.ContainsFunc(steps, func(listed api.RetiredStep) bool {
+		return listed.Outputs[0] == step.Outputs[0] && listed.Version == step.Version
+	}) {
+		return steps, nil
+	}
+	if !step.isSettled {
+		registration, err := archive.SearchRegistration(store, step.orderID)
+		if err != nil || registration.Events == nil || registration.Events.Certified.Header.Height > height {
+			return steps, err
+		}
+	}
+	return append(steps, step.RetiredStep), nil
+}
+
+// reportedStep is an item in a Settle or, unless isSettled, in an Export.
 type reportedStep struct {
 	api.RetiredStep
 	orderID   receipt.OrderID
 	isSettled bool
 }
 
-// listRetiredSteps returns the valid merges and splits of the orders to retired that messages export or settle.
+// listRetiredSteps returns the valid items of the orders to retired that messages export or settle.
 func listRetiredSteps(network receipt.NetworkID, retired label.Set, messages iter.Seq2[label.LedgerID, []byte]) (steps []reportedStep) {
 	var statement transition.Statement
 	for author, encoded := range messages {
@@ -83,12 +99,19 @@ func listRetiredSteps(network receipt.NetworkID, retired label.Set, messages ite
 		for index := range order.Items {
 			item := &order.Items[index]
 			isInvalid := func(step transition.Step) bool { return step.Err != nil && step.Item == item }
-			if item.Type == receipt.Transfer || !retired.Contains(order.Header.Destination) || slices.ContainsFunc(statement.Steps, isInvalid) {
+			if !retired.Contains(order.Header.Destination) || slices.ContainsFunc(statement.Steps, isInvalid) {
 				continue
 			}
 			step := api.RetiredStep{Ledger: order.Header.Destination, Type: item.Type.String(), Outputs: order.ListNewIDs(statement.OrderID, index)}
 			for _, input := range item.Inputs {
 				step.Inputs = append(step.Inputs, input.ID)
+			}
+			if item.Type == receipt.Transfer {
+				stepIndex := slices.IndexFunc(statement.Steps, func(step transition.Step) bool { return step.Item == item })
+				if stepIndex < 0 {
+					continue // Another source exports it.
+				}
+				step.Outputs, step.Version, step.Owner = step.Inputs, statement.Steps[stepIndex].States[0].Version+1, item.Owner.Address()
 			}
 			steps = append(steps, reportedStep{step, statement.OrderID, kind == message.KindSettle})
 		}

@@ -149,7 +149,9 @@ func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
 	newID := merged.ReclaimedAs[0].String()
 	requireContains(t, p.buyer.runCommand("history", mergedID), newID)
 	requireContains(t, p.buyer.runCommand("history", newID), mergedID)
-	requireContains(t, p.buyer.runCommand("history", stranded[0].State.ID.String()), "for warrant")
+	soldHistory := p.buyer.runCommand("history", stranded[0].State.ID.String())
+	requireContains(t, soldHistory, "for warrant")
+	requireContains(t, soldHistory, fmt.Sprintf("transfer of %v to %v, as version 2", stranded[0].State.ID, p.buyerKey.Address()))
 	requireContains(t, p.buyer.tryCommand("transfer", newID, "--to-ledger", name).stderr, "is retired")
 	requireContains(t, p.buyer.tryCommand("order", "status", openOrder.ID.String()).stdout, "REFUSED")
 	// Only the retired ledger knew this order and this receipt, which must not look like mistyped IDs.

@@ -27,13 +27,14 @@ function createReceiptLinks(ids, copies) {
 
 /** @param {RetiredStep[]} steps @param {HistoryPage["copies"]} copies */
 function createRetiredStepTable(steps, copies) {
-  const rows = steps.map(({ type, ledger, inputs, outputs }) => [
+  const rows = steps.map(({ type, ledger, inputs, outputs, owner_address: owner }) => [
     createBadge(type),
     formatLedger(ledger),
     createReceiptLinks(inputs, copies),
     createReceiptLinks(outputs, copies),
+    formatOwner(owner ?? null),
   ]);
-  return createTable(["Reported step", "Retired ledger", "Inputs", "Outputs"], rows);
+  return createTable(["Reported step", "Retired ledger", "Inputs", "Outputs", "New owner"], rows);
 }
 
 /** @param {LedgerEvent} event @param {string} id of the receipt whose page shows the row @param {HistoryPage["copies"]} copies @returns {Content[]} */

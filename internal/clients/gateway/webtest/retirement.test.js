@@ -42,7 +42,8 @@ test("a stranded receipt's page leads to its replacement", async () => {
   await tab.waitForText("stranded at a retired ledger");
   await tab.openPage(`receipt/${exported.id}`);
   await tab.waitForText("The events at retired ledgers are missing: Chicago");
-  await tab.getSection("History").locator("table", { hasText: "Reported step" }).locator(`a[href$="${issued.id}"]`).waitFor();
+  const reportedSteps = tab.getSection("History").locator("table", { hasText: "Reported step" });
+  await reportedSteps.locator("tr", { hasText: "split" }).locator(`a[href$="${issued.id}"]`).waitFor();
   await tab.openPage(`receipt/${ownMetal.id}`);
   await tab.waitForText("It may have been at a retired one: Chicago");
   await tab.openPage(`receipt/${merged.id}`);

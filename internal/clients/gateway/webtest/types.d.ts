@@ -69,6 +69,8 @@ interface RetiredStep {
   type: string;
   inputs: string[];
   outputs: string[];
+  version?: number;
+  owner_address?: string;
 }
 
 interface HistoryPage extends Page {
