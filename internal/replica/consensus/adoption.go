@@ -20,8 +20,15 @@ type adoptionState struct {
 	silentLedgers, skippedLedgers label.Set
 	// responders have shown that they have committed no later block. The operator vouches for skippedReplicas.
 	responders, skippedReplicas proof.SignerSet
-	// lockedHeight is the next height if one of them has a lock there.
-	lockedHeight uint64
+	// lock is the highest one of the responders, which may be all that is left of certified blocks.
+	// Until it is committed or replaced, the replica prepares only a chain whose lock ranks as high.
+	lock *Lock
+}
+
+func (a *adoptionState) recordCommit(certified *proof.CertifiedHeader) {
+	if a.lock != nil && (certified.Header.Height >= a.lock.Height || certified.Certificate.View > a.lock.View()) {
+		a.lock = nil
+	}
 }
 
 // PlanAdoption checks that the log of a stopped replica reaches minHeight and its mark.
@@ -99,13 +106,11 @@ func (c *Core) recordAdoptionAnswer(from uint8, response *FetchResponse) {
 		adoption.responders |= 1 << from
 	case response.Blocks[0].Certified == nil && response.Blocks[0].Block.Height == c.getNextHeight():
 		adoption.responders |= 1 << from
-		adoption.lockedHeight = c.getNextHeight()
+		if lock := response.Lock; lock.outranks(adoption.lock) && c.followsCommitted(response.Blocks[0].Block) && c.verifyLock(lock) {
+			adoption.lock = lock
+		}
 	}
 }
-
-// needsLockedBlock reports whether the replica must not prepare a new block. After
-// an adoption, one peer's lock may be all that is left of a certified block.
-func (c *Core) needsLockedBlock() bool { return c.getNextHeight() == c.start.adoption.lockedHeight }
 
 func (c *Core) describeAdoption() string {
 	switch {

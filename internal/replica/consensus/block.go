@@ -20,7 +20,7 @@ type Nonce [16]byte
 // Block is one batch of inputs. It is immutable once it is hashed or encoded.
 type Block struct {
 	Height uint64
-	// Parent is the hash of the previous header.
+	// Parent is the hash of the previous block. Blocks of earlier releases have that of the previous header.
 	Parent  proof.Hash
 	Time    receipt.Timestamp
 	Nonces  []Nonce
@@ -33,6 +33,10 @@ type Block struct {
 	hash    proof.Hash
 	// assumedParts are those that Decoded treats as valid, although this replica has not checked them.
 	assumedParts PartSet
+	// isDecoded is set by the first CheckParts, and hasInvalidPart by one that has failed.
+	isDecoded, hasInvalidPart bool
+	// isBarrier is valid if isClassified.
+	isClassified, isBarrier bool
 }
 
 // AppendTo appends the canonical encoding of b.
@@ -88,7 +92,7 @@ func (b *Block) Hash() proof.Hash {
 // partialLockMarker precedes the height of a partial lock. No block has this height.
 const partialLockMarker = 0
 
-// Lock is a quorum of prepares of one view for one block.
+// Lock is a quorum of prepares of one view for one block, which cover its ancestors too.
 type Lock struct {
 	Height    uint64
 	BlockHash proof.Hash
@@ -100,10 +104,10 @@ type Lock struct {
 // View returns the view of the prepares.
 func (l *Lock) View() uint64 { return l.Prepares.View }
 
-// outranks reports whether l has a higher view than other. Either may be nil,
-// which every lock outranks.
+// outranks reports whether l has a higher view than other, or the same view and a greater height.
+// Either may be nil, which every lock outranks.
 func (l *Lock) outranks(other *Lock) bool {
-	return l != nil && (other == nil || l.View() > other.View())
+	return l != nil && (other == nil || l.View() > other.View() || l.View() == other.View() && l.Height > other.Height)
 }
 
 // AppendTo appends the canonical encoding of l.
@@ -143,13 +147,20 @@ func (d Domain) PartialPrepareDigest(view, height uint64, blockHash proof.Hash) 
 	return sha256.Sum256(append(d.appendPosition(storage[:0], "tessera/partial-prepare\x00", view, height), blockHash[:]...))
 }
 
+func (d Domain) getPrepareDigest(view, height uint64, blockHash proof.Hash, isPartial bool) proof.Hash {
+	if isPartial {
+		return d.PartialPrepareDigest(view, height, blockHash)
+	}
+	return d.PrepareDigest(view, height, blockHash)
+}
+
 // ReportDigest returns what a replica signs to report its committed height and
 // its lock above that height, which may be nil.
 func (d Domain) ReportDigest(view, committedHeight uint64, lock *Lock) proof.Hash {
-	var storage [96]byte
+	var storage [128]byte
 	buffer := d.appendPosition(storage[:0], "tessera/report\x00", view, committedHeight)
 	if lock != nil {
-		buffer = append(binary.BigEndian.AppendUint64(buffer, lock.View()), lock.BlockHash[:]...)
+		buffer = append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buffer, lock.View()), lock.Height), lock.BlockHash[:]...)
 	}
 	return sha256.Sum256(buffer)
 }

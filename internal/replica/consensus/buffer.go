@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // Limits of the uncommitted blocks that a replica keeps. Past them it drops a
@@ -22,7 +23,16 @@ type blockBuffer struct {
 
 type bufferSlot struct {
 	certified *proof.CertifiedHeader
-	blocks    [proof.ReplicaCount]*Block // by sender
+	received  [proof.ReplicaCount]receivedBlock
+}
+
+// receivedBlock is what one peer has sent for one height, so that a liar displaces only its own messages.
+type receivedBlock struct {
+	block *Block
+	// proposal is that of block, until the replica has accepted or rejected it. arrivalTime is on the wall clock.
+	proposal    *Proposal
+	arrivalTime receipt.Timestamp
+	lock        *Lock
 }
 
 func (b *blockBuffer) getSlot(offset uint64) *bufferSlot {
@@ -32,16 +42,43 @@ func (b *blockBuffer) getSlot(offset uint64) *bufferSlot {
 	return &b.slots[offset]
 }
 
-func (b *blockBuffer) addBlock(offset uint64, from uint8, block *Block) {
-	if offset >= maxBufferedHeights || offset > 0 && b.peerBytes[from]+len(block.Payload) > maxBufferedBytesPerPeer {
+// addBlock returns where it has stored block, or nil.
+func (b *blockBuffer) addBlock(offset uint64, from uint8, block *Block) *receivedBlock {
+	if offset >= maxBufferedHeights {
+		return nil
+	}
+	held := &b.getSlot(offset).received[from]
+	peerBytes := b.peerBytes[from] + len(block.Payload)
+	if held.block != nil {
+		peerBytes -= len(held.block.Payload)
+	}
+	if offset > 0 && peerBytes > maxBufferedBytesPerPeer {
+		return nil
+	}
+	held.block, held.proposal, b.peerBytes[from] = block, nil, peerBytes
+	return held
+}
+
+// addProposal keeps an earlier proposal of the same or a later view.
+func (b *blockBuffer) addProposal(offset uint64, from uint8, proposal *Proposal, arrivalTime receipt.Timestamp) {
+	if offset < uint64(len(b.slots)) {
+		kept := b.slots[offset].received[from].proposal
+		if kept != nil && (kept.View > proposal.View || kept.View == proposal.View && getHeight(kept.Parent) >= getHeight(proposal.Parent)) {
+			return
+		}
+	}
+	if held := b.addBlock(offset, from, proposal.Block); held != nil {
+		held.proposal, held.arrivalTime = proposal, arrivalTime
+	}
+}
+
+func (b *blockBuffer) addLock(offset uint64, from uint8, lock *Lock) {
+	if offset >= maxBufferedHeights {
 		return
 	}
-	slot := b.getSlot(offset)
-	if replaced := slot.blocks[from]; replaced != nil {
-		b.peerBytes[from] -= len(replaced.Payload)
+	if held := &b.getSlot(offset).received[from]; lock.outranks(held.lock) {
+		held.lock = lock
 	}
-	slot.blocks[from] = block
-	b.peerBytes[from] += len(block.Payload)
 }
 
 func (b *blockBuffer) addCertificate(offset uint64, certified *proof.CertifiedHeader) {
@@ -61,37 +98,24 @@ func (b *blockBuffer) findBlock(offset uint64, hash proof.Hash) *Block {
 	if offset >= uint64(len(b.slots)) {
 		return nil
 	}
-	for _, block := range b.slots[offset].blocks {
-		if block != nil && block.Hash() == hash {
-			return block
+	for _, held := range &b.slots[offset].received {
+		if held.block != nil && held.block.Hash() == hash {
+			return held.block
 		}
 	}
 	return nil
 }
 
 func (b *blockBuffer) hasNextBlockLargerThan(payloadBytes int) bool {
-	return len(b.slots) > 0 && slices.ContainsFunc(b.slots[0].blocks[:], func(block *Block) bool { return block != nil && len(block.Payload) > payloadBytes })
-}
-
-// listCertifiedBlocks returns the consecutive certified blocks from the next height on.
-func (b *blockBuffer) listCertifiedBlocks() (blocks []*Block) {
-	for offset, slot := range b.slots {
-		if slot.certified == nil {
-			break
-		}
-		block := b.findBlock(uint64(offset), slot.certified.Header.InputsDigest)
-		if block == nil {
-			break
-		}
-		blocks = append(blocks, block)
-	}
-	return blocks
+	return len(b.slots) > 0 && slices.ContainsFunc(b.slots[0].received[:], func(held receivedBlock) bool {
+		return held.block != nil && len(held.block.Payload) > payloadBytes
+	})
 }
 
 func (b *blockBuffer) dropNextHeight() {
-	for from, block := range b.getSlot(0).blocks {
-		if block != nil {
-			b.peerBytes[from] -= len(block.Payload)
+	for from, held := range &b.getSlot(0).received {
+		if held.block != nil {
+			b.peerBytes[from] -= len(held.block.Payload)
 		}
 	}
 	b.slots = slices.Delete(b.slots, 0, 1)

@@ -42,13 +42,16 @@ func (c *Core) IsCatchingUp() bool { return c.fetch.hasProgressed }
 // which must be above the committed height. The caller calls FinishStages and RevertExecution,
 // replaces the Application's state, makes it durable and then calls this.
 func (c *Core) InstallSnapshot(now clock.Reading, certified proof.CertifiedHeader) {
-	c.timers.advance(now)
+	c.advanceTime(now)
 	c.counters.SnapshotsInstalled++
 	if c.hasForgottenVote(&certified) {
 		c.beginRecovery()
 	}
 	c.buffer, c.fetch, c.executed = blockBuffer{}, fetchState{}, nil
+	c.dropLock()
+	c.truncateSlots(0)
 	c.setCommitted(&certified)
+	c.syncedHeight = c.CommittedHeight()
 	c.advanceMark()
 	c.updateKeys()
 	// Recovery ends when the replica commits a block with its nonce. That block may be inside the
@@ -61,7 +64,7 @@ func (c *Core) findMissingHeight() uint64 {
 	height := c.getNextHeight()
 	for ; height <= c.CertifiedHeight(); height++ {
 		certified := c.findCertificate(height)
-		if certified == nil || c.buffer.findBlock(height-c.getNextHeight(), certified.Header.InputsDigest) == nil {
+		if certified == nil || c.findBlock(height, certified.Header.InputsDigest) == nil {
 			break
 		}
 	}
@@ -118,7 +121,7 @@ func (c *Core) handleFetchResponse(from uint8, response *FetchResponse) {
 			c.observeCertificate(fetched.Certified)
 			// Without the copy, a small buffered block could retain a large frame.
 			block, _ := ParseBlock(bytes.Clone(fetched.Block.Encoded()))
-			c.buffer.addBlock(block.Height-c.getNextHeight(), from, block)
+			c.buffer.addBlock(c.getOffset(block.Height), from, block)
 		}
 	}
 	f := &c.fetch

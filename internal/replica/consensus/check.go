@@ -1,73 +1,146 @@
 package consensus
 
-import "github.com/tevora-clearing/tessera/internal/replica/eventloop"
+import (
+	"time"
 
-// runCheck calls check on the check stage, and then adoptResult. next is the following step of
-// the round, which takes no other until then. The end of the round drops it.
-func (c *Core) runCheck(block *Block, check func(*Block), adoptResult, next func()) {
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
+)
+
+// maxDecodedAhead is how many blocks beyond the executed ones are decoded for execution alone.
+const maxDecodedAhead = 2
+
+// checkState is the progress of a slot's check.
+type checkState struct {
+	// isValid is set once the check is complete, and err if it has failed.
+	isValid bool
+	err     error
+	// validParts are those in which CheckParts has found nothing invalid.
+	validParts PartSet
+	// isPartial is set while a follower checks only its own part, at most until partialDeadline.
+	isPartial       bool
+	partialDeadline time.Duration
+}
+
+// maybeCheckBlock takes one step of the checks, and reports whether there was one.
+// Votes go first, then the execute stage's input, then prepares.
+func (c *Core) maybeCheckBlock() bool {
+	c.expirePartialChecks()
+	if c.stages[eventloop.CheckStage].isBusy() {
+		return false
+	}
+	return c.maybeConfirmLockedBlock() || c.maybeDecodeBlock() || c.maybePrepareBlock()
+}
+
+// maybeConfirmLockedBlock checks the parts that the execution of a locked block assumes to be valid.
+func (c *Core) maybeConfirmLockedBlock() bool {
+	for height := c.getNextHeight(); height <= c.getLockedHeight() && c.canSign() && !c.isBehind(); height++ {
+		s := c.getSlot(height)
+		if block := c.findBlock(height, s.block.Hash()); s.needsConfirmation(block) {
+			c.checkParts(block, block.assumedParts, func() {})
+			return true
+		}
+	}
+	return false
+}
+
+// maybeDecodeBlock decodes a large block that needs no check, so that the execute stage does not have to.
+func (c *Core) maybeDecodeBlock() bool {
+	firstHeight := c.getNextHeight() + uint64(len(c.executed))
+	for height := firstHeight; height < firstHeight+maxDecodedAhead; height++ {
+		if block := c.findBlockToExecute(height); block != nil && c.needsDecoding(block) {
+			c.checkParts(block, 0, func() {})
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Core) needsDecoding(block *Block) bool { return c.isLarge(block) && !block.isDecoded }
+
+// maybePrepareBlock takes the next step towards the lowest missing prepare. A prepare covers
+// the ancestors, so an ordinary one follows the complete check of all that have no lock.
+func (c *Core) maybePrepareBlock() bool {
+	if !c.canSign() {
+		return false
+	}
+	slots := c.listUnlockedSlots()
+	completeCount := 0
+	for index, s := range slots {
+		if s.needsPrepare && !s.check.isPartial {
+			completeCount = index + 1
+		}
+	}
+	for index, s := range slots {
+		if s.needsPrepare && index < completeCount {
+			s.check.isPartial = false
+			c.advanceCompleteCheck(s)
+			return true
+		}
+		if s.needsPrepare && !c.hasSigned(&s.partialPrepares) {
+			c.advancePartialCheck(s)
+			return true
+		}
+	}
+	return false
+}
+
+// listUnlockedSlots returns the slots above the round's lock and the highest certificate.
+func (c *Core) listUnlockedSlots() []*slot {
+	count := max(c.getLockedHeight(), c.CertifiedHeight()) - c.CommittedHeight()
+	return c.round.slots[min(count, uint64(len(c.round.slots))):]
+}
+
+func (c *Core) advanceCompleteCheck(s *slot) {
+	switch block, check := s.block, &s.check; {
+	case check.err != nil:
+		c.counters.ProposalsWithInvalidData++
+		c.rejection = check.err
+		c.revertFrom(block.Height)
+		c.truncateSlots(int(c.getOffset(block.Height)))
+	case check.validParts == AllParts && c.IsLeader():
+		// Followers take a partial lock to mean that no signature in the block is invalid.
+		s.partialPrepares.digest = c.domain.PartialPrepareDigest(c.state.View, block.Height, block.Hash())
+		c.sendPrepare(s, false)
+	case check.isValid || check.validParts == AllParts || block.hasInvalidPart && c.IsLeader():
+		c.sendPrepare(s, false)
+	case c.needsDecoding(block):
+		c.checkParts(block, 0, func() {})
+	case block.hasInvalidPart || !block.isDecoded && !c.IsLeader():
+		// An invalid signature in another ledger's message does not make the block invalid.
+		var err error
+		c.runCheck(block, func(block *Block) { err = c.application.CheckBlock(block) }, func() { check.isValid, check.err = err == nil, err })
+	default:
+		c.checkParts(block, AllParts&^check.validParts, func() { check.validParts = AllParts })
+	}
+}
+
+// runCheck calls check on the check stage, which must be idle, and then adoptResult.
+func (c *Core) runCheck(block *Block, check func(*Block), adoptResult func()) {
 	// The task fills the caches of a copy, because the Core hashes block to find it.
 	private := *block
-	c.round.afterCheck = next
-	c.runOnStage(eventloop.CheckStage, block, func() { check(&private) }, func() {
-		block.Decoded, block.hash = private.Decoded, private.hash
+	c.checkedBlock = block
+	c.runOnStage(eventloop.CheckStage, c.isLarge(block), func() { check(&private) }, func() {
+		block.Decoded, block.hash, c.checkedBlock = private.Decoded, private.hash, nil
 		adoptResult()
 	})
-	c.maybeContinueAfterCheck()
 }
 
-func (c *Core) maybeContinueAfterCheck() {
-	if next := c.round.afterCheck; next != nil && !c.stages[eventloop.CheckStage].isBusy() {
-		c.round.afterCheck = nil
-		next()
-	}
-}
-
-// isChecking also holds while the check of an earlier round occupies the stage.
-func (c *Core) isChecking() bool {
-	return c.round.afterCheck != nil || c.stages[eventloop.CheckStage].isBusy()
-}
-
-// executeDuringCheck calls check. It first decodes a large block and starts its execution, which
-// assumes all parts to be valid, so that it overlaps their check, the lock's round trip and the sync.
-func (c *Core) executeDuringCheck(block *Block, check func(*Block)) {
-	if !c.isLarge(block) {
-		check(block)
-		return
-	}
-	c.checkParts(block, 0, AllParts, func(isWellFormed bool) {
-		if isWellFormed {
-			c.maybeExecuteBeforeLock(block)
-		}
-		check(block)
-	})
-}
-
-// checkParts tells next whether parts of block are valid.
-func (c *Core) checkParts(block *Block, parts, assumedParts PartSet, next func(isValid bool)) {
+// checkParts decodes block if necessary, and calls recordValid if parts are valid.
+// Otherwise it discards the assumptions about block, and the execution that has used them.
+func (c *Core) checkParts(block *Block, parts PartSet, recordValid func()) {
 	var isValid bool
-	c.runCheck(block,
-		func(block *Block) { isValid = c.application.CheckParts(block, parts) },
-		func() { c.recordPartCheck(block, assumedParts, isValid) },
-		func() { next(isValid) })
-}
-
-// recordPartCheck discards the assumptions about a block that has an invalid part.
-func (c *Core) recordPartCheck(block *Block, assumedParts PartSet, isValid bool) {
-	block.assumedParts = assumedParts
-	if !isValid {
-		c.RevertExecution()
-		block.Decoded, block.assumedParts = nil, 0
-	}
-}
-
-func (c *Core) prepareIfValid(block *Block) {
-	var err error
-	c.runCheck(block, func(block *Block) { err = c.application.CheckBlock(block) }, func() {}, func() {
-		c.rejection = err
-		if err != nil {
-			c.counters.ProposalsWithInvalidData++
+	c.runCheck(block, func(block *Block) { isValid = c.application.CheckParts(block, parts) }, func() {
+		if !block.isDecoded {
+			block.isDecoded, block.assumedParts = true, AllParts
+		}
+		block.assumedParts &^= parts
+		if isValid {
+			recordValid()
 			return
 		}
-		c.prepareBlock(block)
+		block.Decoded, block.assumedParts, block.hasInvalidPart = nil, 0, true
+		if offset := c.getOffset(block.Height); offset < uint64(len(c.executed)) && c.executed[offset].block == block {
+			c.revertFrom(block.Height)
+		}
 	})
 }

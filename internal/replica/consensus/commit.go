@@ -2,13 +2,11 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/proof"
 )
-
-// maxUnsyncedBytes bounds the blocks that catch-up leaves in the Log's buffer.
-const maxUnsyncedBytes = 8 << 20
 
 // observeCertificate verifies and records certified, which may be nil, unless
 // it says nothing new.
@@ -45,7 +43,7 @@ func (c *Core) recordCertificate(certified *proof.CertifiedHeader) {
 		c.counters.CertificatesUpgraded++
 		c.committed = certified
 	} else {
-		c.buffer.addCertificate(height-c.getNextHeight(), certified)
+		c.buffer.addCertificate(c.getOffset(height), certified)
 	}
 	if height >= c.CertifiedHeight() {
 		c.highest = certified
@@ -57,54 +55,10 @@ func (c *Core) findCertificate(height uint64) *proof.CertifiedHeader {
 	if height == c.CertifiedHeight() {
 		return c.highest
 	}
-	return c.buffer.getCertificate(height - c.getNextHeight())
+	return c.buffer.getCertificate(c.getOffset(height))
 }
 
-// findBlock returns the block of the next height with the given hash, or nil.
-func (c *Core) findBlock(hash proof.Hash) *Block {
-	for _, block := range [...]*Block{c.executed, c.lockedBlock} {
-		if block != nil && block.Hash() == hash {
-			return block
-		}
-	}
-	return c.buffer.findBlock(0, hash)
-}
-
-func (c *Core) executeBlock(block *Block) {
-	c.startExecution(block)
-	if s := &c.stages[eventloop.ExecuteStage]; s.isBusy() {
-		c.measureWork()
-		s.finishTask()
-	}
-}
-
-// startExecution reverts any other block, and executes block on the execute stage unless it has done so.
-func (c *Core) startExecution(block *Block) {
-	hash := block.Hash()
-	if c.executed != nil && c.executed.Hash() == hash {
-		return
-	}
-	c.RevertExecution()
-	c.executed = block
-	// The task reads a copy, because the end of a check writes to block.
-	private := *block
-	var header proof.Header
-	c.runOnStage(eventloop.ExecuteStage, block, func() { header = c.application.ExecuteBlock(&private) }, func() { c.executedHeader = header })
-}
-
-// RevertExecution reverts the uncommitted block, if one is executed. The Core
-// executes it again when it needs the result.
-func (c *Core) RevertExecution() {
-	if c.executed != nil {
-		c.measureWork()
-		c.stages[eventloop.ExecuteStage].finishTask()
-		c.executed = nil
-		c.counters.BlocksReverted++
-		c.application.RevertBlock()
-	}
-}
-
-// maybeCommitNextBlock reports whether the replica had that block and its certificate.
+// maybeCommitNextBlock reports whether it has committed that block.
 func (c *Core) maybeCommitNextBlock() bool {
 	if !c.isBehind() || c.err != nil {
 		return false
@@ -113,16 +67,40 @@ func (c *Core) maybeCommitNextBlock() bool {
 	if certified == nil {
 		return false
 	}
-	block := c.findBlock(certified.Header.InputsDigest)
-	if block != nil {
-		c.commitBlock(block, certified)
+	if certified.Header.Parent != c.committedHash {
+		c.halt(fmt.Errorf("%w: ledger %d, height %d: the certified block has parent %x, expected %x",
+			ErrForked, c.domain.Ledger, certified.Header.Height, certified.Header.Parent, c.committedHash))
+		return false
 	}
-	return block != nil
+	if !c.hasExecutedNext(certified) {
+		c.maybeExecuteBlock()
+	}
+	// The commit releases what a check of the block reads.
+	if !c.hasExecutedNext(certified) || c.executed[0].block == c.checkedBlock || c.isLogBehind(c.executed[0].block) {
+		return false
+	}
+	switch executed := c.executed[0]; {
+	case executed.header == certified.Header:
+		c.commitBlock(executed.block, certified)
+		return true
+	case executed.block.assumedParts != 0:
+		c.stages[eventloop.CheckStage].finishTask()
+		c.checkParts(executed.block, executed.block.assumedParts, func() {})
+		return c.maybeCommitNextBlock()
+	default:
+		c.halt(fmt.Errorf("%w: ledger %d, height %d: execution gives header %x, the certificate is for %x",
+			ErrDiverged, c.domain.Ledger, certified.Header.Height, executed.header.Hash(), certified.Header.Hash()))
+		return false
+	}
+}
+
+func (c *Core) hasExecutedNext(certified *proof.CertifiedHeader) bool {
+	return c.getExecutedHeight() > c.CommittedHeight() && c.executed[0].block.Hash() == certified.Header.InputsDigest
 }
 
 func (c *Core) commitCertifiedBlocks() {
-	for hasCommitted := !c.HasBusyStage(); hasCommitted; hasCommitted = c.maybeCommitNextBlock() {
-		if blocks := c.buffer.listCertifiedBlocks(); len(blocks) > 1 {
+	for c.maybeCommitNextBlock() {
+		if blocks := c.listSmallCertifiedBlocks(); len(blocks) > 1 && len(c.executed) == 0 && !c.HasBusyStage() {
 			c.application.DecodeAhead(blocks, c.maybeCommitNextBlock)
 		}
 	}
@@ -134,40 +112,53 @@ func (c *Core) commitCertifiedBlocks() {
 	}
 }
 
+// listSmallCertifiedBlocks returns the consecutive certified blocks from the next height on that use no stage.
+func (c *Core) listSmallCertifiedBlocks() (blocks []*Block) {
+	for height := c.getNextHeight(); height <= c.CertifiedHeight() && c.findCertificate(height) != nil; height++ {
+		block := c.findBlockToExecute(height)
+		if block == nil || c.isLarge(block) {
+			break
+		}
+		blocks = append(blocks, block)
+	}
+	return blocks
+}
+
 func (c *Core) commitBlock(block *Block, certified *proof.CertifiedHeader) {
-	if block.Parent != c.committedHash {
-		c.halt(fmt.Errorf("%w: ledger %d, height %d: the certified block has parent %x, expected %x",
-			ErrForked, c.domain.Ledger, block.Height, block.Parent, c.committedHash))
-		return
-	}
-	c.executeBlock(block)
-	if certified.Header != c.executedHeader {
-		c.confirmExecution()
-	}
-	if c.executedHeader != certified.Header {
-		c.halt(fmt.Errorf("%w: ledger %d, height %d: execution gives header %x, the certificate is for %x",
-			ErrDiverged, c.domain.Ledger, block.Height, c.executedHeader.Hash(), certified.Header.Hash()))
-		return
-	}
-	if c.lock == nil || c.lock.BlockHash != block.Hash() {
+	if !c.isLocked(block) {
 		c.counters.BlocksCommittedWithoutVote++
 		c.log.AppendBlock(block.Height, block.Encoded(), nil)
 		c.unsyncedBytes += len(block.Encoded())
 	}
-	block, c.executed = c.executed, nil
 	c.counters.BlocksCommitted++
-	interval := c.timers.elapsed - c.timers.lastCommit
-	c.monitorRound(interval)
-	c.buffer.dropNextHeight()
+	interval, wasAdopting := c.timers.elapsed-c.timers.lastCommit, c.start.adoption.lock != nil
+	c.monitorRound(c.getSlot(block.Height), interval)
+	c.dropCommittedBlock(block)
 	c.setCommitted(certified)
 	c.growCongestionWindow(block, interval)
 	c.recordProgress(block, interval, c.application.CommitBlock(block, certified))
 	c.updateKeys()
 	c.commitNonces(block.Nonces)
-	// The second condition ends an adoption in the mark.
-	if c.unsyncedBytes > maxUnsyncedBytes || block.Height == c.start.adoption.lockedHeight {
-		c.syncLog()
+	if wasAdopting && c.start.adoption.lock == nil {
+		c.syncLog() // This ends the adoption in the mark.
 	}
+	c.maybeSyncLog()
+}
+
+// dropCommittedBlock removes block from the start of each chain, and drops the chains that start with another.
+func (c *Core) dropCommittedBlock(block *Block) {
+	if c.isLocked(block) && len(c.lockedBlocks) > 1 {
+		c.lockedBlocks = slices.Delete(c.lockedBlocks, 0, 1)
+	} else {
+		c.dropLock()
+	}
+	if s := c.getSlot(block.Height); s != nil && s.block.Hash() == block.Hash() {
+		c.round.slots = slices.Delete(c.round.slots, 0, 1)
+	} else {
+		c.truncateSlots(0)
+	}
+	c.executed = slices.Delete(c.executed, 0, 1)
+	c.buffer.dropNextHeight()
 }
 
 func (c *Core) setCommitted(certified *proof.CertifiedHeader) {
@@ -175,24 +166,10 @@ func (c *Core) setCommitted(certified *proof.CertifiedHeader) {
 	if !c.isBehind() {
 		c.highest = certified
 	}
-	c.lock, c.lockedBlock, c.rejection = nil, nil, nil
+	c.rejection, c.round.report, c.round.probedAt = nil, nil, 0
+	c.start.adoption.recordCommit(certified)
 	c.fetch.pruned, c.fetch.failureCount, c.fetch.hasProgressed = 0, 0, c.isBehind()
-	c.timers.recordCommit()
-	c.startRound()
-}
-
-// startRound forgets the messages of earlier views and heights.
-func (c *Core) startRound() {
-	c.round = round{}
-	for index := range c.peers {
-		sender := &c.peers[index]
-		if held := sender.proposal; held != nil && (held.View < c.state.View || held.Block.Height < c.getNextHeight()) {
-			sender.proposal = nil
-		}
-		if held := sender.lock; held != nil && (held.View() < c.state.View || held.Height < c.getNextHeight()) {
-			sender.lock = nil
-		}
-	}
+	c.timers.recordCommit(certified.Header.Height)
 }
 
 // observeKeyChange records the certificate of a key change that only the keyring

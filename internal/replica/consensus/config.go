@@ -1,5 +1,5 @@
 // Package consensus orders the blocks of one ledger: PBFT with a stable leader
-// that collects the signatures, one block in flight and one sync per block.
+// that collects the signatures, a window of blocks in progress and at most one sync per block.
 //
 // A Core is a state machine without I/O, clock or goroutine. HandleMessage only
 // records what a peer said. Tick acts on everything recorded, so a replica that
@@ -19,14 +19,16 @@ import (
 )
 
 // Log is the durable storage of one replica. Appends copy their arguments and
-// are buffered. After a crash, a prefix of the unsynced appends remains. One thread at a time writes it.
+// are buffered. After a crash, a prefix of the unsynced appends remains.
+// The log stage writes it while the Application appends the commit of a synced block.
 type Log interface {
 	// State returns the latest appended state, or nil if the disk is empty,
 	// damaged or restored.
 	State() []byte
 	AppendState(state []byte)
-	// AppendBlock replaces any uncommitted block at height. lock is empty for
-	// a block that the replica did not vote for.
+	// AppendLockedBlocks atomically replaces all uncommitted blocks from firstHeight on. lock is that of the last one.
+	AppendLockedBlocks(firstHeight uint64, blocks [][]byte, lock []byte)
+	// AppendBlock replaces all uncommitted blocks by one that is certified, atomically with its commit. lock is empty.
 	AppendBlock(height uint64, block, lock []byte)
 	// Sync makes every earlier append durable, Application's included.
 	Sync() error
@@ -47,12 +49,17 @@ type Network interface {
 }
 
 // Application is the replicated state machine. Only Tick, Propose and
-// RevertExecution call it. Every block is the successor of the committed one.
+// RevertExecution call it. Up to MaxWindowBlocks blocks are executed and uncommitted.
 // It may call the Core's accessors, but no method that takes a time.
 type Application interface {
 	// BuildPayload returns the inputs of a new block, possibly none. The leader
 	// executes that payload without CheckBlock. decoded becomes Block.Decoded.
 	BuildPayload(blockTime receipt.Timestamp) (payload []byte, decoded any)
+	// DiscardProposals says that the uncommitted results of BuildPayload are no longer ancestors
+	// of the next one. Until then, BuildPayload leaves their inputs out.
+	DiscardProposals()
+	// IsBarrier reports whether block may change how later blocks are signed or checked. It reads nothing else.
+	IsBarrier(block *Block) bool
 	// CheckBlock reports why a follower must not prepare block. Like CheckParts, it is safe on any thread.
 	CheckBlock(block *Block) error
 	// CheckParts reports whether block is well-formed and every signature and proof in parts is
@@ -60,10 +67,12 @@ type Application interface {
 	// divide a block into the same parts. ExecuteBlock then assumes that the other parts are
 	// valid too, until the Core clears Block.Decoded, as it does after a false result.
 	CheckParts(block *Block, parts PartSet) bool
-	// ExecuteBlock applies block tentatively, with or without an earlier
-	// CheckBlock. The header's InputsDigest must be block.Hash(). In a task of the execute stage,
-	// it may run beside CheckParts of the same block, StartTask, RunInBackground and OldestPendingTime.
+	// ExecuteBlock tentatively applies the child of the last executed or committed block, with or without an
+	// earlier CheckBlock. The header's InputsDigest must be block.Hash(). In a task of the execute stage,
+	// it may run beside all methods but CanExecuteBlock, DecodeAhead and RevertBlock.
 	ExecuteBlock(block *Block) proof.Header
+	// CanExecuteBlock reports whether the child of the last executed block may run before that commits.
+	CanExecuteBlock() bool
 	// DecodeAhead calls commitNext once for each of blocks, which are consecutive,
 	// until it returns false. Meanwhile it may decode the later ones for ExecuteBlock.
 	DecodeAhead(blocks []*Block, commitNext func() bool)
@@ -71,9 +80,9 @@ type Application interface {
 	StartTask(task *eventloop.Task)
 	// RunInBackground calls work on any thread, and afterwards done on that of the Core.
 	RunInBackground(work, done func())
-	// RevertBlock undoes the last ExecuteBlock.
+	// RevertBlock undoes the newest uncommitted block.
 	RevertBlock()
-	// CommitBlock makes the last ExecuteBlock final and appends the commit to
+	// CommitBlock makes the oldest executed block final and appends the commit to
 	// the Log. It adds a key epoch that the block starts to the Keyring.
 	CommitBlock(block *Block, certified *proof.CertifiedHeader) Progress
 	// CreditProgress follows CommitBlock, with the time that each committed quota excuses for the rest of a backlog.
@@ -104,6 +113,8 @@ type Options struct {
 	// PartialCheckBytes is the payload size from which checking only a part of a block
 	// saves enough CPU time to wait for the third follower.
 	PartialCheckBytes int
+	// WindowBlocks bounds the uncommitted blocks of a leader. At most MaxWindowBlocks are used.
+	WindowBlocks int
 }
 
 // DefaultOptions returns the production timing.
@@ -118,6 +129,7 @@ func (o Options) withDefaults() Options {
 		ClockTolerance:    cmp.Or(o.ClockTolerance, 5*time.Second),
 		LargeBlockBytes:   cmp.Or(o.LargeBlockBytes, 256<<10),
 		PartialCheckBytes: cmp.Or(o.PartialCheckBytes, 4<<10),
+		WindowBlocks:      cmp.Or(o.WindowBlocks, 1),
 	}
 }
 

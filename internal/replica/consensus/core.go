@@ -8,7 +8,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 	"github.com/tevora-clearing/tessera/signing"
 )
 
@@ -38,12 +37,19 @@ type Core struct {
 	committedHash proof.Hash
 	highest       *proof.CertifiedHeader // highest certificate seen; nil at genesis
 	keys          proof.ReplicaKeys      // of the next height
-	// lock and lockedBlock are of the last vote above the committed block. The log stage may still be syncing them.
-	lock        *Lock
-	lockedBlock *Block
-	// executed is the block in Application's open transaction. executedHeader is valid once the execute stage is idle.
-	executed       *Block
-	executedHeader proof.Header
+	// lock is the highest one above the committed block, and lockedBlocks its chain. The log has the
+	// blocks of that chain up to loggedHeight, and syncedLock, which is lock once the log stage has caught up.
+	lock, syncedLock *Lock
+	lockedBlocks     []*Block
+	loggedHeight     uint64
+	// syncedHeight is the committed height as of the last sync.
+	syncedHeight uint64
+	// executed is the chain in the Application's state. The execute stage may still be working on its last block.
+	executed []*executedBlock
+	// checkedBlock is the one that the check stage is working on, or nil.
+	checkedBlock *Block
+	// hasDiscardedProposals is set until the Application knows that.
+	hasDiscardedProposals bool
 	// unsyncedBytes counts blocks committed without a vote since the last sync.
 	unsyncedBytes int
 	// congestionWindow is in bytes.
@@ -70,12 +76,11 @@ type Core struct {
 // peer holds the latest message of each kind from one replica, so that a liar
 // displaces only its own messages.
 type peer struct {
-	proposal     *Proposal
-	proposalTime receipt.Timestamp // wall clock at its arrival
-	lock         *Lock
-	report       *Report
+	report *Report
 	// isReportVerified is set once the report's signature and lock are checked.
 	isReportVerified bool
+	// fetchedHeight is the last one that was requested for the chain of that lock, or 0.
+	fetchedHeight uint64
 	// nonces are the uncommitted ones that this peer sent, by origin.
 	nonces        [proof.ReplicaCount]pendingNonce
 	requestedView uint64
@@ -100,7 +105,8 @@ func New(config Config, now clock.Reading) (*Core, error) {
 		keyring: config.Keyring, signer: config.Signer,
 		log: config.Log, marks: config.Marks, network: config.Network, application: config.Application,
 		options: config.Options.withDefaults(), framePrefix: config.FramePrefix,
-		state: disk.State, lock: disk.Lock, lockedBlock: disk.LockedBlock,
+		state: disk.State, lock: disk.Lock, syncedLock: disk.Lock, lockedBlocks: disk.LockedBlocks,
+		loggedHeight: disk.Mark().VotedHeight(), syncedHeight: disk.CommittedHeight,
 		timers: timers{now: now},
 		start:  startState{seed: config.Seed, view: disk.State.View},
 
@@ -119,8 +125,9 @@ func New(config Config, now clock.Reading) (*Core, error) {
 	}
 	if !c.state.Unused {
 		c.markJoined()
-		c.start.prepareLimit = max(c.log.HighestHeight(), c.CommittedHeight()) + 1
+		c.start.prepareLimit = c.CommittedHeight() + MaxWindowBlocks
 	}
+	c.startRound()
 	c.checkStartDisk(disk)
 	if c.IsRecovering() {
 		c.counters.StartsRecovering++
@@ -134,7 +141,7 @@ func (c *Core) HandleMessage(now clock.Reading, from uint8, encoded []byte) {
 	if c.err != nil || from >= proof.ReplicaCount || from == c.index {
 		return
 	}
-	c.timers.advance(now)
+	c.advanceTime(now)
 	message, err := ParseMessage(encoded)
 	if err != nil {
 		c.counters.MalformedMessages++
@@ -148,12 +155,18 @@ func (c *Core) HandleMessage(now clock.Reading, from uint8, encoded []byte) {
 	switch message := message.(type) {
 	case *Proposal:
 		c.handleProposal(from, message)
+	case *Ancestor:
+		c.buffer.addBlock(c.getOffset(message.Height), from, message.Block)
 	case *Prepare:
-		c.handleRoundSignature(from, &message.RoundSignature, c.round.getPrepares(message.IsPartial))
+		if s := c.findCollectingSlot(&message.RoundSignature); s != nil {
+			s.getPrepares(message.IsPartial).add(from, message.Signature)
+		}
 	case *Lock:
 		c.handleLock(from, message)
 	case *Vote:
-		c.handleRoundSignature(from, &message.RoundSignature, &c.round.votes)
+		if s := c.findCollectingSlot(&message.RoundSignature); s != nil {
+			s.votes.add(from, message.Signature)
+		}
 	case *Commit:
 		c.observeCertificate(&message.CertifiedHeader)
 	case *Report:
@@ -174,7 +187,7 @@ func (c *Core) HandleMessage(now clock.Reading, from uint8, encoded []byte) {
 // HandleCertificate verifies and records a certificate of this ledger that
 // came from another ledger. It never calls the Application.
 func (c *Core) HandleCertificate(now clock.Reading, certified proof.CertifiedHeader) {
-	c.timers.advance(now)
+	c.advanceTime(now)
 	c.observeCertificate(&certified)
 }
 
@@ -204,7 +217,7 @@ func (c *Core) RequestViewChange() {
 // Tick takes every step that the recorded messages and the time allow. An
 // error is final: the Core sends and commits nothing afterwards.
 func (c *Core) Tick(now clock.Reading) error {
-	c.timers.advance(now)
+	c.advanceTime(now)
 	c.pollStages()
 	for isChanged := true; isChanged && c.err == nil; {
 		c.commitCertifiedBlocks()
@@ -213,6 +226,7 @@ func (c *Core) Tick(now clock.Reading) error {
 		c.maybeFinishStart()
 		isChanged = c.runRound() || c.maybeChangeView()
 	}
+	c.maybeDiscardProposals()
 	c.maybeFetchBlocks()
 	c.maybeResend()
 	c.scheduleTimer()
@@ -234,13 +248,14 @@ func (c *Core) CommittedHeight() uint64 { return getHeight(c.committed) }
 // CertifiedHeight returns the height of the highest certificate seen.
 func (c *Core) CertifiedHeight() uint64 { return getHeight(c.highest) }
 
-// LastVotedHeight returns the height that must be committed before the replica
-// answers a read that arrives now.
+// LastVotedHeight returns the height that must be committed before the replica answers
+// a read that arrives now. It decreases only if a view change drops uncertified blocks.
 func (c *Core) LastVotedHeight() uint64 {
-	if c.lock != nil || c.needsLockedBlock() {
-		return c.getNextHeight()
+	height := c.CommittedHeight() + uint64(len(c.lockedBlocks))
+	if peerLock := c.start.adoption.lock; peerLock != nil {
+		return max(height, peerLock.Height)
 	}
-	return c.CommittedHeight()
+	return height
 }
 
 // Counters returns the branch counters.

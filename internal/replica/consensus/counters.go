@@ -9,6 +9,13 @@ type Counters struct {
 	BlocksCommittedWithoutVote uint64
 	BlocksReverted             uint64
 	BlocksReproposed           uint64
+	// BlocksPipelined were proposed, and BlocksExecutedAhead executed, before their parents had committed.
+	BlocksPipelined     uint64
+	BlocksExecutedAhead uint64
+	// DeepLocks covered at least three uncommitted blocks.
+	DeepLocks uint64
+	// ChainsReproposed were first proposals of a view with several locked blocks.
+	ChainsReproposed uint64
 	// VotesWithoutPrepare followed a lock on a block that the replica had not prepared.
 	VotesWithoutPrepare uint64
 	Resends             uint64

@@ -96,8 +96,8 @@ func (c *Core) recordPingResponse(from uint8, response uint64) {
 	}
 }
 
-// monitorRound evaluates the round that is being committed, interval after its parent.
-func (c *Core) monitorRound(interval time.Duration) {
+// monitorRound evaluates the block that is being committed, interval after its parent. s is its slot, or nil.
+func (c *Core) monitorRound(s *slot, interval time.Duration) {
 	m := &c.monitor
 	if m.slowTime == 0 {
 		m.wasBusy = m.busyCount >= busyBlockCount
@@ -112,12 +112,12 @@ func (c *Core) monitorRound(interval time.Duration) {
 	if m.backoffCount > 0 && c.timers.elapsed >= m.backoffEnd {
 		m.backoffCount, m.backoffEnd = m.backoffCount-1, c.timers.elapsed+suspicionBackoffDuration
 	}
-	if !c.round.isTimed {
+	if s == nil || !s.isTimed {
 		return
 	}
 	// The leader needs only the two fastest followers, so at most one follower waits for another.
 	// The leader may take as long again as this replica did.
-	delay := c.timers.elapsed - c.round.startedAt - 2*c.timers.workTime
+	delay := c.timers.elapsed - s.startedAt - 2*s.workTime
 	isSlow := delay > minRoundDelay+roundTripMultiple*m.roundTrip
 	// workTime is measured only from the second slow round on, so a small first delay may be own work.
 	// A long delay renews roundTrip even if that excuses it, since the estimate may date from an earlier load.

@@ -6,18 +6,19 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 )
 
+// maxUnsyncedBytes bounds the blocks that catch-up leaves in the Log's buffer.
+const maxUnsyncedBytes = 8 << 20
+
 // logBatch is the work of one sync. It refers to nothing that the Core changes, so any thread can write it.
 type logBatch struct {
 	// state is nil unless it has changed.
-	state  []byte
-	blocks []loggedBlock
+	state []byte
+	// blocks are those from firstHeight on that the log lacks for lock.
+	firstHeight uint64
+	blocks      [][]byte
+	lock        []byte
 	// mark is nil unless the replica may advance its high-water mark.
 	mark *Mark
-}
-
-type loggedBlock struct {
-	height      uint64
-	block, lock []byte
 }
 
 // write appends b and syncs it with all earlier appends. The mark follows, so it is never ahead of the log.
@@ -25,8 +26,8 @@ func (b logBatch) write(log Log, marks MarkStore) error {
 	if b.state != nil {
 		log.AppendState(b.state)
 	}
-	for _, logged := range b.blocks {
-		log.AppendBlock(logged.height, logged.block, logged.lock)
+	if len(b.blocks) > 0 {
+		log.AppendLockedBlocks(b.firstHeight, b.blocks, b.lock)
 	}
 	if err := log.Sync(); err != nil {
 		return err
@@ -34,37 +35,85 @@ func (b logBatch) write(log Log, marks MarkStore) error {
 	return writeMark(marks, b.mark)
 }
 
-// prepareSync completes batch, and returns the task that writes it and the adoption of its result.
-func (c *Core) prepareSync(batch logBatch) (work, adoptResult func()) {
-	batch.mark, c.unsyncedBytes = c.buildMark(), 0
-	view, height := c.state.View, c.getNextHeight()
+// setLock replaces the lock by a higher one of the current view. The votes wait until it is syncedLock.
+func (c *Core) setLock(lock *Lock, chain []*Block) {
+	keptCount := min(countCommonBlocks(c.lockedBlocks, chain), len(chain)-1)
+	if keptCount < len(c.lockedBlocks) {
+		c.stages[eventloop.LogStage].finishTask()
+	}
+	c.loggedHeight = min(c.loggedHeight, c.CommittedHeight()+uint64(keptCount))
+	c.lock, c.lockedBlocks = lock, chain
+	c.adoptChain(chain)
+	c.getSlot(lock.Height).hasPartialLock = lock.IsPartial
+	if len(chain) > 2 {
+		c.counters.DeepLocks++
+	}
+}
+
+func (c *Core) dropLock() { c.lock, c.syncedLock, c.lockedBlocks = nil, nil, nil }
+
+// isLocked reports whether the lock covers block, which is at the next height.
+func (c *Core) isLocked(block *Block) bool {
+	return c.lock != nil && c.lockedBlocks[0].Hash() == block.Hash()
+}
+
+// isLogBehind reports whether the commit of block, which is at the next height, must wait for the sync of the lock.
+func (c *Core) isLogBehind(block *Block) bool {
+	return c.lock != c.syncedLock && (!c.isLocked(block) || c.loggedHeight < block.Height)
+}
+
+// prepareSync returns the task that writes state and the lock, and the adoption of its result. The log stage must be idle.
+func (c *Core) prepareSync(state []byte) (work, adoptResult func()) {
+	view, committedHeight, lock := c.state.View, c.CommittedHeight(), c.lock
+	batch := logBatch{state: state, mark: c.buildMark()}
+	if lock != c.syncedLock {
+		batch.firstHeight, batch.lock = max(c.loggedHeight, committedHeight)+1, lock.AppendTo(nil)
+		for _, block := range c.lockedBlocks[c.getOffset(batch.firstHeight):] {
+			batch.blocks = append(batch.blocks, block.Encoded())
+		}
+	}
+	c.unsyncedBytes = 0
 	var err error
 	return func() { err = batch.write(c.log, c.marks) }, func() {
 		if err != nil {
-			c.halt(fmt.Errorf("sync log in view %d at height %d: %w", view, height, err))
+			c.halt(fmt.Errorf("sync log in view %d at height %d: %w", view, committedHeight+1, err))
+			return
+		}
+		c.syncedHeight = committedHeight
+		if len(batch.blocks) > 0 {
+			c.syncedLock, c.loggedHeight = lock, lock.Height
 		}
 	}
 }
 
-// syncBatch returns once batch and the task of the log stage are durable.
-func (c *Core) syncBatch(batch logBatch) {
+// maybeSyncLog starts one sync for all blocks that a new lock has added, which also covers
+// the commits since the last one. It reports whether it has done so.
+func (c *Core) maybeSyncLog() bool {
+	hasNewLock, slotCount := c.lock != c.syncedLock, len(c.round.slots)
+	// With an empty chain, coverPrepare syncs on demand.
+	limitsWindow := slotCount > 0 && c.syncedHeight < c.CommittedHeight() && !c.isPrepareCovered(c.getProposalHeight())
+	if c.IsLogBusy() || c.err != nil || !hasNewLock && !limitsWindow && c.unsyncedBytes <= maxUnsyncedBytes {
+		return false
+	}
+	// With other blocks in progress, the Core has work during the sync of a small one too.
+	isConcurrent := !hasNewLock || slotCount > 1 || c.isLarge(c.lockedBlocks[0])
+	work, adoptResult := c.prepareSync(nil)
+	c.runOnStage(eventloop.LogStage, isConcurrent, work, adoptResult)
+	return true
+}
+
+// IsLogBusy reports whether a task may be writing the Log.
+func (c *Core) IsLogBusy() bool { return c.stages[eventloop.LogStage].isBusy() }
+
+// syncBatch returns once the log and state, which may be nil, are durable.
+func (c *Core) syncBatch(state []byte) {
 	c.measureWork()
 	c.stages[eventloop.LogStage].finishTask()
-	work, adoptResult := c.prepareSync(batch)
+	work, adoptResult := c.prepareSync(state)
 	work()
 	adoptResult()
 }
 
-func (c *Core) syncLog() { c.syncBatch(logBatch{}) }
+func (c *Core) syncLog() { c.syncBatch(nil) }
 
-func (c *Core) syncState() { c.syncBatch(logBatch{state: c.state.Encode()}) }
-
-// syncLock starts the block's one sync, which also covers the parent's certificate. The vote waits for hasSyncedLock.
-func (c *Core) syncLock(lock *Lock, block *Block) {
-	c.stages[eventloop.LogStage].finishTask()
-	c.lock, c.lockedBlock = lock, block
-	work, adoptResult := c.prepareSync(logBatch{blocks: []loggedBlock{{block.Height, block.Encoded(), lock.AppendTo(nil)}}})
-	c.runOnStage(eventloop.LogStage, block, work, adoptResult)
-}
-
-func (c *Core) hasSyncedLock() bool { return !c.stages[eventloop.LogStage].isBusy() && c.err == nil }
+func (c *Core) syncState() { c.syncBatch(c.state.Encode()) }

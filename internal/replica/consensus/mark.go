@@ -32,9 +32,11 @@ type MarkStore interface {
 // each sync and before the signature that follows, so it is never ahead of the log.
 type Mark struct {
 	View, RequestedView, CommittedHeight uint64
-	// LockRank is one above the view of the lock at the next height, or 0 without a lock.
+	// LockRank is one above the view of the lock above CommittedHeight, or 0 without a lock.
 	LockRank uint64
-	Joined   proof.SignerSet
+	// LockOffset is the number of uncommitted ancestors of the lock's block.
+	LockOffset uint8
+	Joined     proof.SignerSet
 	// IsAdopted is set from PlanAdoption until the peers and the other ledgers,
 	// except the skipped ones, have shown no later state.
 	IsAdopted       bool
@@ -48,7 +50,7 @@ func (m Mark) Encode() []byte {
 	for _, field := range [...]uint64{m.View, m.RequestedView, m.CommittedHeight, m.LockRank} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
-	buffer = m.SkippedLedgers.AppendTo(codec.AppendBool(append(buffer, byte(m.Joined)), m.IsAdopted))
+	buffer = m.SkippedLedgers.AppendTo(codec.AppendBool(append(buffer, byte(m.Joined)|m.LockOffset<<proof.ReplicaCount), m.IsAdopted))
 	return appendTrailingSet(buffer, m.SkippedReplicas, 0)
 }
 
@@ -62,6 +64,7 @@ func ReadMark(store MarkStore) (Mark, error) {
 		View: reader.ReadUvarint(), RequestedView: reader.ReadUvarint(), CommittedHeight: reader.ReadUvarint(),
 		LockRank: reader.ReadUvarint(), Joined: proof.SignerSet(reader.ReadUint8()), IsAdopted: reader.ReadBool(),
 	}
+	mark.Joined, mark.LockOffset = mark.Joined&allReplicas, uint8(mark.Joined>>proof.ReplicaCount)
 	reader.Advance(mark.SkippedLedgers.DecodeAt(reader.Position()))
 	mark.SkippedReplicas = readTrailingSet(&reader, 0)
 	if err := reader.Finish(); err != nil {
@@ -71,18 +74,20 @@ func ReadMark(store MarkStore) (Mark, error) {
 }
 
 // VotedHeight returns the height of the highest block, committed or locked.
-func (m Mark) VotedHeight() uint64 { return m.CommittedHeight + min(m.LockRank, 1) }
+func (m Mark) VotedHeight() uint64 {
+	return m.CommittedHeight + min(m.LockRank, 1) + uint64(m.LockOffset)
+}
 
 func (m Mark) isAheadOf(other Mark) bool {
 	return m.View > other.View || m.RequestedView > other.RequestedView || m.Joined&^other.Joined != 0 ||
-		cmp.Or(cmp.Compare(m.CommittedHeight, other.CommittedHeight), cmp.Compare(m.LockRank, other.LockRank)) > 0
+		cmp.Or(cmp.Compare(m.CommittedHeight, other.CommittedHeight), cmp.Compare(m.LockRank, other.LockRank), cmp.Compare(m.LockOffset, other.LockOffset)) > 0
 }
 
 // Mark returns the high-water mark that d has reached.
 func (d Disk) Mark() Mark {
 	mark := Mark{View: d.State.View, RequestedView: d.State.RequestedView, CommittedHeight: d.CommittedHeight, Joined: allReplicas &^ d.State.Unjoined}
 	if d.Lock != nil {
-		mark.LockRank = d.Lock.View() + 1
+		mark.LockRank, mark.LockOffset = d.Lock.View()+1, uint8(d.Lock.Height-d.CommittedHeight-1)
 	}
 	return mark
 }
@@ -142,7 +147,7 @@ func (c *Core) buildMark() *Mark {
 		return nil
 	}
 	mark := Disk{State: c.state, CommittedHeight: c.CommittedHeight(), Lock: c.lock}.Mark()
-	if c.needsLockedBlock() {
+	if c.start.adoption.lock != nil {
 		mark.IsAdopted, mark.SkippedLedgers, mark.SkippedReplicas = true, c.start.adoption.skippedLedgers, c.start.adoption.skippedReplicas
 	}
 	return &mark

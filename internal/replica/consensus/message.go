@@ -7,7 +7,7 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 )
 
-// Message is one of *Proposal, *Prepare, *Lock, *Vote, *Commit, *Report,
+// Message is one of *Proposal, *Ancestor, *Prepare, *Lock, *Vote, *Commit, *Report,
 // *Status, *NonceRequest, *FetchRequest, *FetchResponse and *Suspicion.
 type Message interface {
 	AppendTo(buffer []byte) []byte
@@ -28,9 +28,11 @@ const (
 	kindFetchResponse
 	kindSuspicion
 	kindPartialPrepare
+	kindAncestor
 )
 
 func (*Proposal) kind() byte      { return kindProposal }
+func (*Ancestor) kind() byte      { return kindAncestor }
 func (*Lock) kind() byte          { return kindLock }
 func (*Vote) kind() byte          { return kindVote }
 func (*Commit) kind() byte        { return kindCommit }
@@ -62,6 +64,8 @@ func ParseMessage(encoded []byte) (Message, error) {
 		message = new(Proposal)
 	case kindPrepare, kindPartialPrepare:
 		message = &Prepare{IsPartial: kind == kindPartialPrepare}
+	case kindAncestor:
+		message = &Ancestor{new(Block)}
 	case kindLock:
 		message = new(Lock)
 	case kindVote:
@@ -81,7 +85,7 @@ func ParseMessage(encoded []byte) (Message, error) {
 	case kindSuspicion:
 		message = new(Suspicion)
 	default:
-		reader.Failf("consensus message kind is %d, expected %d to %d", kind, kindProposal, kindPartialPrepare)
+		reader.Failf("consensus message kind is %d, expected %d to %d", kind, kindProposal, kindAncestor)
 		return nil, reader.Err()
 	}
 	message.Decode(&reader)
@@ -91,7 +95,7 @@ func ParseMessage(encoded []byte) (Message, error) {
 // Proposal is the leader's block. The leader's prepare arrives in the lock.
 type Proposal struct {
 	View uint64
-	// Parent is nil at height 1. It justifies the proposal if it is of View.
+	// Parent is the leader's committed header, or nil. It justifies the proposal if it is of View.
 	Parent *proof.CertifiedHeader
 	// Reports justify the proposal otherwise.
 	Reports []SignedReport
@@ -117,6 +121,9 @@ func (p *Proposal) Decode(reader *codec.Reader) {
 	p.Block = new(Block)
 	p.Block.Decode(reader)
 }
+
+// Ancestor is a block of a locked chain, whose last block follows in a Proposal.
+type Ancestor struct{ *Block }
 
 // RoundSignature is one replica's signature in one round.
 type RoundSignature struct {
@@ -266,7 +273,7 @@ func (f *FetchRequest) AppendTo(buffer []byte) []byte { return binary.AppendUvar
 // Decode reads f from reader.
 func (f *FetchRequest) Decode(reader *codec.Reader) { f.Height = reader.ReadUvarint() }
 
-// FetchedBlock is a committed block or, without Certified, the sender's locked one.
+// FetchedBlock is a committed block or, without Certified, one of the sender's locked chain.
 type FetchedBlock struct {
 	Certified *proof.CertifiedHeader
 	Block     *Block
@@ -277,6 +284,8 @@ type FetchResponse struct {
 	// Pruned is set if the sender no longer has the requested block.
 	Pruned bool
 	Blocks []FetchedBlock
+	// Lock is the sender's, if Blocks has a part of its chain.
+	Lock *Lock
 }
 
 // AppendTo appends the canonical encoding of f.
@@ -285,7 +294,7 @@ func (f *FetchResponse) AppendTo(buffer []byte) []byte {
 	for _, fetched := range f.Blocks {
 		buffer = fetched.Block.AppendTo(appendOptional(buffer, fetched.Certified))
 	}
-	return buffer
+	return appendOptional(buffer, f.Lock)
 }
 
 // Decode reads f from reader.
@@ -296,6 +305,7 @@ func (f *FetchResponse) Decode(reader *codec.Reader) {
 		f.Blocks[index] = FetchedBlock{Certified: decodeOptionalHeader(reader), Block: new(Block)}
 		f.Blocks[index].Block.Decode(reader)
 	}
+	f.Lock = decodeOptionalLock(reader)
 }
 
 type encodable[T any] interface {

@@ -36,15 +36,16 @@ type PartSet uint8
 // Contains reports whether s has the part with the given index.
 func (s PartSet) Contains(partIndex int) bool { return s>>partIndex&1 == 1 }
 
-func (r *round) getPrepares(isPartial bool) *collector {
+func (s *slot) getPrepares(isPartial bool) *collector {
 	if isPartial {
-		return &r.partialPrepares
+		return &s.partialPrepares
 	}
-	return &r.prepares
+	return &s.prepares
 }
 
-func (c *Core) hasPrepared() bool {
-	return c.hasSigned(&c.round.prepares) || c.hasSigned(&c.round.partialPrepares)
+// needsConfirmation reports whether the vote for s must wait for a check of the parts that the decoded form of block assumes to be valid.
+func (s *slot) needsConfirmation(block *Block) bool {
+	return !s.hasPartialLock && block.assumedParts != 0
 }
 
 // expectsPartialLock reports whether all three followers will probably check block in parts, and in time.
@@ -56,73 +57,40 @@ func (c *Core) expectsPartialLock(block *Block) bool {
 		!hasSlowRounds && (hasRecentLock || block.Height%partialRetryInterval == 0)
 }
 
-// checkOwnProposal finishes the leader's check of block, and prepares it. Followers
-// take a partial lock to mean that no signature in the block is invalid.
-func (c *Core) checkOwnProposal(block *Block) {
-	c.checkParts(block, AllParts, 0, func(isValid bool) {
-		if isValid {
-			c.round.partialPrepares.digest = c.domain.PartialPrepareDigest(c.state.View, block.Height, block.Hash())
-		}
-		c.prepareBlock(block)
-	})
-}
-
-func (c *Core) checkOwnPart(block *Block) {
+// advancePartialCheck takes a follower's next step towards the partial prepare of s.
+func (c *Core) advancePartialCheck(s *slot) {
 	ownPart := PartSet(1) << ((c.index + PartCount - c.Leader()) % proof.ReplicaCount)
-	c.checkParts(block, ownPart, AllParts&^ownPart, func(isValid bool) {
-		if isValid {
-			c.preparePartially(block)
-		} else {
-			c.prepareIfValid(block)
-		}
-	})
+	switch block, check := s.block, &s.check; {
+	case block.hasInvalidPart:
+		check.isPartial = false
+	case c.needsDecoding(block):
+		c.checkParts(block, 0, func() {})
+	case check.validParts == 0:
+		c.checkParts(block, ownPart, func() { check.validParts = ownPart })
+	default:
+		c.sendPrepare(s, true)
+		interval := min(c.timers.elapsed-c.timers.lastCommit, maxPartialBlockInterval)
+		timeout := minPartialTimeout + time.Duration(len(block.Payload))*partialTimeoutPerByte + interval/partialIntervalDivisor
+		check.partialDeadline = c.timers.elapsed + timeout
+	}
 }
 
-func (c *Core) preparePartially(block *Block) {
-	c.addOwnSignature(&c.round.partialPrepares, c.domain.PartialPrepareDigest(c.state.View, block.Height, block.Hash()))
-	c.sendMessage(c.Leader(), &Prepare{RoundSignature: c.getOwnSignature(&c.round.partialPrepares), IsPartial: true})
-	interval := min(c.timers.elapsed-c.timers.lastCommit, maxPartialBlockInterval)
-	timeout := minPartialTimeout + time.Duration(len(block.Payload))*partialTimeoutPerByte + interval/partialIntervalDivisor
-	c.round.partlyChecked, c.round.partialDeadline = block, c.timers.elapsed+timeout
-	c.maybeExecuteBeforeLock(block)
-}
-
-// getPartialDeadline returns when a follower stops waiting for a partial lock.
+// getPartialDeadline returns when a follower next stops waiting for a partial lock.
 func (c *Core) getPartialDeadline() time.Duration {
-	if c.round.partlyChecked == nil || c.isOfCurrentRound(c.lock) || !c.canSign() || c.isBehind() {
-		return math.MaxInt64
-	}
-	return c.round.partialDeadline
-}
-
-func (c *Core) maybeCompletePrepare() {
-	if c.timers.elapsed < c.getPartialDeadline() {
-		return
-	}
-	block := c.round.partlyChecked
-	c.round.partlyChecked = nil
-	c.counters.PartialPrepareTimeouts++
-	c.checkRemainingParts(block, block.assumedParts)
-}
-
-func (c *Core) checkRemainingParts(block *Block, parts PartSet) {
-	c.checkParts(block, parts, 0, func(isValid bool) {
-		if isValid {
-			c.prepareBlock(block)
-		} else {
-			// An invalid signature in another ledger's message does not make the block invalid.
-			c.prepareIfValid(block)
+	deadline := time.Duration(math.MaxInt64)
+	for _, s := range c.listUnlockedSlots() {
+		if s.check.isPartial && c.hasSigned(&s.partialPrepares) {
+			deadline = min(deadline, s.check.partialDeadline)
 		}
-	})
+	}
+	return deadline
 }
 
-// confirmExecution checks the parts that the executed block has assumed to be
-// valid, and executes it again if they are not.
-func (c *Core) confirmExecution() {
-	block := c.executed
-	if block.assumedParts != 0 {
-		c.measureWork()
-		c.recordPartCheck(block, 0, c.application.CheckParts(block, block.assumedParts))
-		c.executeBlock(block)
+func (c *Core) expirePartialChecks() {
+	for _, s := range c.listUnlockedSlots() {
+		if s.check.isPartial && c.hasSigned(&s.partialPrepares) && c.timers.elapsed >= s.check.partialDeadline {
+			s.check.isPartial = false
+			c.counters.PartialPrepareTimeouts++
+		}
 	}
 }

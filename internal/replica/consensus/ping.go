@@ -37,23 +37,26 @@ func (c *Core) sendPing(to uint8) {
 	c.sendMessage(to, status)
 }
 
-func (c *Core) sendProposal(to uint8) {
-	transfer := &c.peers[to].transfer
-	transfer.isProposalInFlight = len(c.round.proposalFrame) >= min(largeFrameBytes, c.congestionWindow/4)
-	if transfer.isProposalInFlight {
+func (c *Core) sendProposal(to uint8, frame []byte) {
+	if transfer := &c.peers[to].transfer; len(frame) >= min(largeFrameBytes, c.congestionWindow/4) {
+		transfer.isProposalInFlight = true
 		transfer.renewPing()
+	} else if len(c.round.slots) == 1 {
+		transfer.isProposalInFlight = false
 	}
-	c.sendFrame(to, c.round.proposalFrame)
+	c.sendFrame(to, frame)
 }
 
-// resendProposal sends a ping instead while the last copy may be in flight.
-func (c *Core) resendProposal(to uint8) {
+// resendProposals sends a ping instead while the last copies may be in flight.
+func (c *Core) resendProposals(to uint8, frames [][]byte) {
 	switch transfer := &c.peers[to].transfer; {
 	case transfer.isProposalInFlight:
 		c.sendPing(to)
 	case c.timers.elapsed >= transfer.checkEnd:
 		c.counters.Resends++
-		c.sendProposal(to)
+		for _, frame := range frames {
+			c.sendProposal(to, frame)
+		}
 	}
 }
 

@@ -26,10 +26,10 @@ type proposalDelays struct {
 	lastExcess, learnedTolerance time.Duration
 }
 
-// measureProposalExcess returns how much longer than tolerated this replica has waited for the proposal of block.
-func (c *Core) measureProposalExcess(block *Block, arrivalTime receipt.Timestamp) time.Duration {
-	d, t := &c.monitor.proposals, &c.timers
-	if block.Time <= c.getParentTime() {
+// measureProposalExcess returns how much longer than tolerated this replica has waited for proposal.
+func (c *Core) measureProposalExcess(proposal *Proposal, arrivalTime receipt.Timestamp) time.Duration {
+	d, t, block := &c.monitor.proposals, &c.timers, proposal.Block
+	if _, parentTime := c.getChainEnd(); block.Time <= parentTime {
 		return 0 // It repeats the time of an earlier leader's clock.
 	}
 	age, lowestAge := arrivalTime.Sub(block.Time), time.Duration(math.MaxInt64)
@@ -37,8 +37,8 @@ func (c *Core) measureProposalExcess(block *Block, arrivalTime receipt.Timestamp
 		lowestAge = d.lowestAge + (t.elapsed-d.measuredAt)/clockDriftDivisor
 	}
 	d.view, d.lowestAge, d.measuredAt = c.state.View, min(age, lowestAge), t.elapsed
-	// Until its own last commit, the replica did not wait for the leader.
-	delay := min(age-d.lowestAge, t.elapsed-t.lastCommit)
+	// Until it had committed as much as the leader, the replica did not wait for it.
+	delay := min(age-d.lowestAge, t.elapsed-t.commitTimes[min(getHeight(proposal.Parent), c.CommittedHeight())%MaxWindowBlocks])
 	excess := delay - minProposalTolerance - time.Duration(len(block.Payload))*time.Second/minUplinkBytesPerSecond -
 		stallMultiple*t.stall.getDuration(t.elapsed)
 	if excess <= 0 {

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"cmp"
+
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/signing"
@@ -32,14 +34,16 @@ func (c *Core) addOwnSignature(collected *collector, digest proof.Hash) {
 	collected.valid |= 1 << c.index
 }
 
-func (c *Core) getOwnSignature(collected *collector) RoundSignature {
-	return RoundSignature{View: c.state.View, Height: c.getNextHeight(), Signature: collected.signatures[c.index]}
+func (c *Core) getOwnSignature(s *slot, collected *collector) RoundSignature {
+	return RoundSignature{View: c.state.View, Height: s.block.Height, Signature: collected.signatures[c.index]}
 }
 
-func (c *Core) handleRoundSignature(from uint8, signed *RoundSignature, collected *collector) {
-	if c.IsLeader() && signed.View == c.state.View && signed.Height == c.getNextHeight() {
-		collected.add(from, signed.Signature)
+// findCollectingSlot returns the leader's slot that signed is for, or nil.
+func (c *Core) findCollectingSlot(signed *RoundSignature) *slot {
+	if c.IsLeader() && signed.View == c.state.View {
+		return c.getSlot(signed.Height)
 	}
+	return nil
 }
 
 // collectQuorum returns a quorum that includes the replica's own signature, if it has one. It
@@ -109,21 +113,23 @@ func (c *Core) verifySignatures(items []signing.Item) bool {
 	return isValid
 }
 
-// verifyLock checks that lock is a valid lock of the next height.
+// verifyLock checks that lock is a valid lock in the window, which has the keys of the next height.
 func (c *Core) verifyLock(lock *Lock) bool {
-	digest := c.domain.PrepareDigest(lock.View(), lock.Height, lock.BlockHash)
-	if lock.IsPartial {
-		if lock.Prepares.Signers.Contains(proof.LeaderIndex(lock.View())) {
-			return false // Nobody vouches for the part of the missing follower.
-		}
-		digest = c.domain.PartialPrepareDigest(lock.View(), lock.Height, lock.BlockHash)
+	if lock.IsPartial && lock.Prepares.Signers.Contains(proof.LeaderIndex(lock.View())) {
+		return false // Nobody vouches for the part of the missing follower.
 	}
-	return lock.Height == c.getNextHeight() && c.verifyQuorum(&lock.Prepares, digest, &c.keys, c.round.getPrepares(lock.IsPartial))
+	digest := c.domain.getPrepareDigest(lock.View(), lock.Height, lock.BlockHash, lock.IsPartial)
+	own := cmp.Or(c.getSlot(lock.Height), &emptySlot).getPrepares(lock.IsPartial)
+	return c.getOffset(lock.Height) < MaxWindowBlocks && c.verifyQuorum(&lock.Prepares, digest, &c.keys, own)
 }
+
+// emptySlot has no signatures, and is never changed.
+var emptySlot slot
 
 func (c *Core) verifyCertificate(certified *proof.CertifiedHeader) bool {
 	header := &certified.Header
 	keys, epoch, found := c.keyring.KeysAt(c.domain.Ledger, header.Height)
+	own := cmp.Or(c.getSlot(header.Height), &emptySlot)
 	return found && header.Epoch == epoch && header.Network == c.domain.Network && header.Ledger == c.domain.Ledger &&
-		c.verifyQuorum(&certified.Certificate, proof.VoteDigest(certified.Certificate.View, header.Hash()), &keys, &c.round.votes)
+		c.verifyQuorum(&certified.Certificate, proof.VoteDigest(certified.Certificate.View, header.Hash()), &keys, &own.votes)
 }

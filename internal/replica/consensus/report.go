@@ -18,7 +18,7 @@ func (c *Core) hasCertificateOfView() bool {
 }
 
 func (c *Core) maybeReport() {
-	if c.round.report != nil || c.hasCertificateOfView() {
+	if c.round.report != nil || c.hasCertificateOfView() || c.isBehind() {
 		return
 	}
 	c.counters.ReportsSigned++
@@ -42,38 +42,31 @@ func (c *Core) handleReport(from uint8, report *Report) {
 		return
 	}
 	c.peers[from].report, c.peers[from].isReportVerified = report, false
-	if lock := report.Signed.Lock; lock != nil && c.findBlock(lock.BlockHash) == nil {
-		c.counters.LockedBlocksFetched++
-		c.requestBlocks(from, c.getNextHeight())
-	}
+	c.peers[from].fetchedHeight = 0
 }
 
-// findJustification reports whether the replica may propose now, and returns
-// the reports that the proposal needs. It prefers reports with locks, so that
+// selectReports returns a quorum of reports, or nil. It prefers the highest locks, so that
 // no replica's reads wait for a block that nobody proposes again.
-func (c *Core) findJustification() (reports []SignedReport, isJustified bool) {
-	if !c.IsLeader() || !c.canPrepare() {
-		return nil, false
-	}
-	if c.hasCertificateOfView() {
-		return nil, true
-	}
-	for index := range c.peers {
-		switch sender := &c.peers[index]; {
-		case !c.isReportUsable(sender):
-		case sender.report.Signed.Lock != nil:
-			reports = slices.Insert(reports, 0, sender.report.Signed)
-		default:
-			reports = append(reports, sender.report.Signed)
+func (c *Core) selectReports() (reports []SignedReport) {
+	for index := range uint8(proof.ReplicaCount) {
+		if c.isReportUsable(index) {
+			report := c.peers[index].report.Signed
+			position := slices.IndexFunc(reports, func(other SignedReport) bool { return report.Lock.outranks(other.Lock) })
+			if position < 0 {
+				position = len(reports)
+			}
+			reports = slices.Insert(reports, position, report)
 		}
 	}
 	if len(reports) < proof.QuorumSize {
-		return nil, false
+		return nil
 	}
-	return reports[:proof.QuorumSize], true
+	return reports[:proof.QuorumSize]
 }
 
-func (c *Core) isReportUsable(sender *peer) bool {
+// isReportUsable fetches the blocks of the report's lock that the replica lacks.
+func (c *Core) isReportUsable(from uint8) bool {
+	sender := &c.peers[from]
 	report := sender.report
 	if report == nil || report.View != c.state.View || getHeight(report.Committed) != c.CommittedHeight() {
 		return false
@@ -86,7 +79,16 @@ func (c *Core) isReportUsable(sender *peer) bool {
 		}
 		sender.isReportVerified = true
 	}
-	return lock == nil || c.findBlock(lock.BlockHash) != nil
+	if lock == nil {
+		return true
+	}
+	chain, missingHeight := c.findChain(lock.Height, lock.BlockHash)
+	if missingHeight != 0 && missingHeight != sender.fetchedHeight {
+		sender.fetchedHeight = missingHeight
+		c.counters.LockedBlocksFetched++
+		c.requestBlocks(from, missingHeight)
+	}
+	return chain != nil
 }
 
 // verifyReports checks that reports are of the current view and the committed
@@ -110,25 +112,18 @@ func findHighestLock(reports []SignedReport) (highest *Lock) {
 	return highest
 }
 
-// checkJustification checks a proposal of the current round. isRequired is set
-// if the reports allow no other block.
-func (c *Core) checkJustification(proposal *Proposal) (isRequired bool, err error) {
-	if proposal.Block.Parent != c.committedHash {
-		return false, fmt.Errorf("block parent is %x, expected %x", proposal.Block.Parent, c.committedHash)
-	}
-	if c.hasCertificateOfView() {
-		return false, nil
-	}
+// checkReports checks the first proposal of a view, and returns the lock that it must repeat, if any.
+func (c *Core) checkReports(proposal *Proposal) (*Lock, error) {
 	var signers proof.SignerSet
 	for _, report := range proposal.Reports {
 		signers |= 1 << report.Signer
 	}
 	if !signers.IsQuorum() || !c.verifyReports(proposal.Reports) {
-		return false, fmt.Errorf("proposal has no certificate of view %d and no %d valid reports", proposal.View, proof.QuorumSize)
+		return nil, fmt.Errorf("proposal has no certificate of view %d and no %d valid reports", proposal.View, proof.QuorumSize)
 	}
 	lock := findHighestLock(proposal.Reports)
 	if lock != nil && lock.BlockHash != proposal.Block.Hash() {
-		return false, fmt.Errorf("block hash is %x, but the reports require %x", proposal.Block.Hash(), lock.BlockHash)
+		return nil, fmt.Errorf("block hash is %x, but the reports require %x", proposal.Block.Hash(), lock.BlockHash)
 	}
-	return lock != nil, nil
+	return lock, nil
 }

@@ -25,7 +25,8 @@ type startState struct {
 	adoption   adoptionState
 	// diskErr is why the disk may lack signatures, until the replica has recovered.
 	diskErr error
-	// In view, the replica may have lost prepares at heights up to prepareLimit.
+	// In view, the replica may have lost prepares at heights up to prepareLimit. A prepare of
+	// a higher block would cover those heights too, so it signs none until they are committed.
 	view, prepareLimit uint64
 	// nonce is the one that ends recovery.
 	nonce Nonce
@@ -89,7 +90,7 @@ func (c *Core) beginRecovery() {
 	c.markJoined()
 	c.syncState()
 	c.start.nonce = c.drawNonce()
-	c.round = round{}
+	c.startRound()
 	c.timers.resendAt = c.timers.elapsed
 }
 
@@ -144,12 +145,20 @@ func (c *Core) handleNonceRequest(from uint8, request *NonceRequest) {
 func (c *Core) resendNonces() {
 	if c.needsNonce() && !c.NeedsSnapshot() {
 		c.broadcastMessage(&NonceRequest{Origin: c.index, Nonce: c.start.nonce})
+	} else if c.hasAbandonedLock() {
+		c.sendMessage(c.Leader(), &NonceRequest{Origin: c.index, Nonce: c.drawNonce()})
 	}
 	for origin := range uint8(proof.ReplicaCount) {
 		if pending := c.peers[origin].nonces[origin]; pending.isSet {
 			c.sendMessage(c.Leader(), &NonceRequest{Origin: origin, Nonce: pending.nonce})
 		}
 	}
+}
+
+// hasAbandonedLock reports whether a later view may have dropped the rest of the locked chain.
+// Reads then wait until another block takes its next height, which a nonce causes on an idle ledger too.
+func (c *Core) hasAbandonedLock() bool {
+	return c.lock != nil && c.lock.View() < c.state.View && c.hasCertificateOfView()
 }
 
 func (c *Core) listPendingNonces() (nonces []Nonce) {

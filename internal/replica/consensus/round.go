@@ -1,321 +1,226 @@
 package consensus
 
 import (
-	"fmt"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/replica/clock"
-	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// round is the volatile state of one view at one height.
+// round is the volatile state of one view.
 type round struct {
-	prepares, partialPrepares, votes collector
-	// afterCheck is the step that waits for the check stage, or nil.
-	afterCheck func()
-	// partlyChecked is the block of a follower's partial prepare, until partialDeadline.
-	partlyChecked   *Block
-	partialDeadline time.Duration
-	// startedAt is when a follower began to check the proposal, less its excess delay, if isTimed.
-	startedAt time.Duration
-	isTimed   bool
-	// probedAt is when confirmTimeout last synced the disk, or 0.
+	// slots is the chain that the replica has proposed, accepted for a prepare or locked in the view.
+	slots []*slot
+	// preparedHeight is that of its last prepare. It prepares no other block up to there.
+	preparedHeight uint64
+	// report is for the committed height.
+	report *Report
+	// probedAt is when confirmTimeout last synced the disk since the last commit, or 0.
 	probedAt time.Duration
-	// block is the leader's own proposal.
-	block *Block
-	// proposalFrame and lockFrame are what the leader has sent.
-	proposalFrame, lockFrame []byte
-	report                   *Report
+	// lockDelay is the time from the leader's last locked proposal to its lock.
+	lockDelay time.Duration
 }
 
-// runRound takes the replica's steps in the current round, and reports whether
-// it has produced the certificate.
-func (c *Core) runRound() bool {
-	if !c.canSign() || c.isBehind() {
-		return false
+// slot is the state of one block in a round.
+type slot struct {
+	block                            *Block
+	prepares, partialPrepares, votes collector
+	// isNew marks a block that was first proposed in this view, and that the replica has proposed or accepted for a prepare.
+	isNew bool
+	// needsPrepare is set until the ordinary prepare. A locked suffix is prepared only at its end.
+	needsPrepare bool
+	check        checkState
+	// hasPartialLock is set by a partial lock of this very block, which vouches for all its signatures.
+	hasPartialLock bool
+
+	// startedAt is when the leader proposed the block, or when a follower accepted it, less its excess delay.
+	startedAt time.Duration
+	// isTimed is set on a follower that has accepted the proposal.
+	isTimed bool
+	// workTime is how long the block has waited for this replica. isAtStage makes the time until the next Tick count.
+	workTime  time.Duration
+	isAtStage bool
+
+	// proposalFrame and lockFrame are what the leader has sent, and reportedHeight is that of the proposal's reports.
+	proposalFrame, lockFrame []byte
+	reportedHeight           uint64
+}
+
+// getSlot returns nil if the round has no block at height.
+func (c *Core) getSlot(height uint64) *slot {
+	if offset := c.getOffset(height); offset < uint64(len(c.round.slots)) {
+		return c.round.slots[offset]
+	}
+	return nil
+}
+
+// getLockedHeight returns the height up to which the round's blocks are locked or committed.
+func (c *Core) getLockedHeight() uint64 {
+	if c.lock != nil && c.lock.View() == c.state.View {
+		return c.lock.Height
+	}
+	return c.CommittedHeight()
+}
+
+// startRound forgets the signatures of the last view, or of a replica that has begun to recover.
+func (c *Core) startRound() {
+	c.truncateSlots(0)
+	c.round = round{}
+	if c.getLockedHeight() > c.CommittedHeight() {
+		c.adoptChain(c.lockedBlocks)
+	}
+}
+
+// adoptChain makes the round's chain start with chain.
+func (c *Core) adoptChain(chain []*Block) {
+	for offset, block := range chain {
+		if s := c.getSlot(block.Height); s == nil || s.block.Hash() != block.Hash() {
+			c.truncateSlots(offset)
+			c.round.slots = append(c.round.slots, &slot{block: block})
+		}
+	}
+}
+
+func (c *Core) truncateSlots(count int) {
+	slots := c.round.slots
+	if count < len(slots) && slots[len(slots)-1].proposalFrame != nil {
+		c.hasDiscardedProposals = true
+	}
+	clear(slots[count:])
+	c.round.slots = slots[:count]
+}
+
+// runRound takes the replica's steps in the current round, and reports whether others may follow.
+func (c *Core) runRound() (isChanged bool) {
+	if !c.canSign() {
+		return c.advanceStages()
 	}
 	c.maybeReport()
-	c.maybeContinueAfterCheck()
-	if c.isChecking() {
-		return false
+	if c.IsLeader() {
+		c.maybeRenewReports()
+		c.maybePropose(false)
+		c.maybeBroadcastLocks()
+	} else {
+		isChanged = c.maybeAcceptProposal()
+		c.maybeAcceptLocks()
 	}
-	if !c.IsLeader() {
-		c.maybePrepare()
-		c.maybeAcceptLock()
-		c.maybeCompletePrepare()
-		c.maybeVote()
-		return false
-	}
-	c.maybePropose(false)
-	c.maybeBroadcastLock()
+	isChanged = c.advanceStages() || isChanged
 	c.maybeVote()
-	return c.maybeCertify()
+	return c.IsLeader() && c.maybeCertify() || isChanged
 }
 
-// HasProposal reports whether the current view has a proposed, uncommitted block.
-func (c *Core) HasProposal() bool { return c.round.block != nil }
-
-// CanPropose reports whether Propose would propose a block.
-func (c *Core) CanPropose() bool {
-	_, isJustified := c.findJustification()
-	return isJustified
-}
-
-// Propose proposes a block if CanPropose is true. The caller paces blocks; the
-// Core proposes by itself only for a lock or a recovering replica's nonce.
-func (c *Core) Propose(now clock.Reading) {
-	c.timers.advance(now)
-	c.maybePropose(true)
-	c.updateWaiting()
-	c.scheduleTimer()
-}
-
-func (c *Core) maybePropose(hasInput bool) {
-	reports, isJustified := c.findJustification()
-	if !isJustified {
-		return
-	}
-	var block *Block
-	lock := findHighestLock(reports)
-	if lock != nil {
-		block = c.findBlock(lock.BlockHash)
-		c.counters.BlocksReproposed++
-	} else {
-		nonces := c.listPendingNonces()
-		if !hasInput && len(nonces) == 0 && !c.needsAnnouncement() || c.needsLockedBlock() {
-			return
-		}
-		c.RevertExecution()
-		block = &Block{Height: c.getNextHeight(), Parent: c.committedHash, Time: max(c.timers.now.Wall, c.getParentTime()), Nonces: nonces}
-		block.Payload, block.Decoded = c.application.BuildPayload(block.Time)
-	}
-	c.counters.BlocksProposed++
-	c.syncParent()
-	frame := EncodeFrame(c.framePrefix, &Proposal{View: c.state.View, Parent: c.committed, Reports: reports, Block: block})
-	c.round.block, c.round.proposalFrame = block, frame
-	for to := range uint8(proof.ReplicaCount) {
-		c.sendProposal(to)
-	}
-	if block.encoded == nil {
-		// Decoding aliases the frame, which saves a second copy of the payload.
-		sent, _ := ParseMessage(frame[1:])
-		block.encoded = sent.(*Proposal).Block.encoded
-	}
-	c.postponeResend()
-	if lock == nil && len(block.Payload) >= c.options.PartialCheckBytes {
-		c.executeDuringCheck(block, c.checkOwnProposal)
-	} else {
-		c.prepareBlock(block)
-	}
-}
-
-func (c *Core) handleProposal(from uint8, proposal *Proposal) {
-	if from != proof.LeaderIndex(proposal.View) {
-		return
-	}
-	c.observeCertificate(proposal.Parent)
-	sender, height := &c.peers[from], proposal.Block.Height
-	switch {
-	case height < c.getNextHeight():
-		c.sendMessage(from, c.buildStatus())
-	case height == c.getNextHeight() && proposal.View == c.state.View && c.hasSigned(&c.round.prepares):
-		c.sendMessage(from, &Prepare{RoundSignature: c.getOwnSignature(&c.round.prepares)})
-	default:
-		c.buffer.addBlock(height-c.getNextHeight(), from, proposal.Block)
-		if held := sender.proposal; held == nil || height > held.Block.Height || proposal.View > held.View {
-			sender.proposal, sender.proposalTime = proposal, c.timers.now.Wall
+func (c *Core) maybeBroadcastLocks() {
+	for _, s := range c.round.slots {
+		for _, isPartial := range [...]bool{true, false} {
+			if s.block.Height <= c.getLockedHeight() {
+				break
+			}
+			if prepares, found := c.collectQuorum(s.getPrepares(isPartial)); found {
+				lock := &Lock{Height: s.block.Height, BlockHash: s.block.Hash(), Prepares: prepares, IsPartial: isPartial}
+				s.lockFrame, c.round.lockDelay = c.broadcastMessage(lock), c.timers.elapsed-s.startedAt
+				chain, _ := c.findChain(lock.Height, lock.BlockHash)
+				c.setLock(lock, chain)
+			}
 		}
 	}
-}
-
-func (c *Core) maybePrepare() {
-	leader := &c.peers[c.Leader()]
-	proposal := leader.proposal
-	if proposal == nil || proposal.View != c.state.View || proposal.Block.Height != c.getNextHeight() || !c.canPrepare() {
-		return
-	}
-	leader.proposal = nil
-	c.round.startedAt, c.round.isTimed = c.timers.elapsed-c.measureProposalExcess(proposal.Block, leader.proposalTime), true
-	c.measureWork()
-	if c.isOfCurrentRound(leader.lock) {
-		return // The others have prepared it, so the check of its signatures is not needed.
-	}
-	var isRequired bool
-	isRequired, c.rejection = c.checkProposal(proposal, leader.proposalTime)
-	if c.rejection != nil {
-		return
-	}
-	c.syncParent()
-	if isRequired {
-		c.prepareBlock(proposal.Block)
-		return
-	}
-	c.RevertExecution()
-	switch block := proposal.Block; {
-	case c.expectsPartialLock(block):
-		c.executeDuringCheck(block, c.checkOwnPart)
-	case c.isLarge(block):
-		c.executeDuringCheck(block, func(block *Block) { c.checkRemainingParts(block, AllParts) })
-	default:
-		c.prepareIfValid(block)
-	}
-}
-
-// checkProposal checks everything but the payload. isRequired is set if the reports allow no other block.
-func (c *Core) checkProposal(proposal *Proposal, arrivalTime receipt.Timestamp) (isRequired bool, err error) {
-	block := proposal.Block
-	isRequired, err = c.checkJustification(proposal)
-	if err != nil {
-		c.counters.ProposalsUnjustified++
-		return false, err
-	}
-	if isRequired {
-		// The lock has prepares of honest replicas, which checked the block. Its time may be outside
-		// ClockTolerance by now, and no other block can be proposed.
-		return true, nil
-	}
-	if c.needsLockedBlock() {
-		return false, fmt.Errorf("a peer has a lock at height %d, but the proposal's reports have none", block.Height)
-	}
-	earliest := max(c.getParentTime(), arrivalTime.Add(-c.options.ClockTolerance))
-	latest := max(c.getParentTime(), c.timers.now.Wall.Add(c.options.ClockTolerance))
-	if block.Time < earliest || block.Time > latest {
-		c.counters.ProposalsWithInvalidTime++
-		return false, fmt.Errorf("block time is %s, expected %s to %s", block.Time, earliest, latest)
-	}
-	return false, nil
-}
-
-func (c *Core) getParentTime() receipt.Timestamp {
-	if c.committed == nil {
-		return 0
-	}
-	return c.committed.Header.Time
-}
-
-func (c *Core) canPrepare() bool {
-	return c.canSign() && !c.isBehind() && c.suspension == nil && !c.isPrepareLimited() &&
-		!c.hasPrepared() && !c.isChecking() && !c.isOfCurrentRound(c.lock)
-}
-
-// syncParent puts the parent block on disk, so that the prepare limit of the
-// next start covers this height. A vote for the parent has already done so.
-func (c *Core) syncParent() {
-	if c.unsyncedBytes > 0 {
-		c.syncLog()
-	}
-}
-
-// prepareBlock sends the prepare first, so that execution overlaps the round trip.
-func (c *Core) prepareBlock(block *Block) {
-	c.addOwnSignature(&c.round.prepares, c.domain.PrepareDigest(c.state.View, block.Height, block.Hash()))
-	c.sendMessage(c.Leader(), &Prepare{RoundSignature: c.getOwnSignature(&c.round.prepares)})
-	c.maybeExecuteBeforeLock(block)
-}
-
-// maybeExecuteBeforeLock does nothing after a timeout, since no second timeout would revert a block that the leader abandons.
-func (c *Core) maybeExecuteBeforeLock(block *Block) {
-	if !c.hasTimedOut() {
-		c.startExecution(block)
-	}
-}
-
-func (c *Core) maybeBroadcastLock() {
-	if c.round.lockFrame != nil {
-		return
-	}
-	for _, isPartial := range [...]bool{true, false} {
-		prepares, found := c.collectQuorum(c.round.getPrepares(isPartial))
-		if found {
-			lock := &Lock{Height: c.getNextHeight(), BlockHash: c.round.block.Hash(), Prepares: prepares, IsPartial: isPartial}
-			c.round.lockFrame = c.broadcastMessage(lock)
-			c.syncLock(lock, c.round.block)
-			return
-		}
-	}
-}
-
-func (c *Core) isOfCurrentRound(lock *Lock) bool {
-	return lock != nil && lock.View() == c.state.View && lock.Height == c.getNextHeight()
 }
 
 func (c *Core) handleLock(from uint8, lock *Lock) {
-	sender := &c.peers[from]
 	switch {
 	case from != proof.LeaderIndex(lock.View()) || lock.Height < c.getNextHeight():
-	case c.isOfCurrentRound(lock) && c.hasSigned(&c.round.votes):
-		c.sendMessage(from, &Vote{c.getOwnSignature(&c.round.votes)})
-	case sender.lock == nil || lock.Height > sender.lock.Height || lock.View() > sender.lock.View():
-		sender.lock = lock
+	case lock.View() == c.state.View && lock.Height <= c.getLockedHeight():
+		for _, s := range c.round.slots[:c.getOffset(lock.Height)+1] {
+			if c.hasSigned(&s.votes) {
+				c.sendMessage(from, &Vote{c.getOwnSignature(s, &s.votes)})
+			}
+		}
+	default:
+		c.buffer.addLock(c.getOffset(lock.Height), from, lock)
 		if lock.IsPartial && from == c.Leader() {
 			c.partialLockHeight = lock.Height
 		}
 	}
 }
 
-func (c *Core) maybeAcceptLock() {
-	leader := &c.peers[c.Leader()]
-	lock := leader.lock
-	if !c.isOfCurrentRound(lock) || c.isOfCurrentRound(c.lock) {
-		return
-	}
-	if block := c.findBlock(lock.BlockHash); block != nil {
-		leader.lock = nil
-		if c.verifyLock(lock) {
-			c.syncLock(lock, block)
+// maybeAcceptLocks skips the locks of certified blocks, which need no vote.
+func (c *Core) maybeAcceptLocks() {
+	for offset := range min(len(c.buffer.slots), MaxWindowBlocks) {
+		held := &c.buffer.slots[offset].received[c.Leader()]
+		lock := held.lock
+		if lock == nil || lock.View() != c.state.View || lock.Height <= max(c.getLockedHeight(), c.CertifiedHeight()) {
+			continue
+		}
+		if chain, _ := c.findChain(lock.Height, lock.BlockHash); chain != nil {
+			held.lock = nil
+			if c.verifyLock(lock) {
+				c.setLock(lock, chain)
+			}
 		}
 	}
 }
 
+// maybeVote votes in the order of heights, because each result depends on those before it.
 func (c *Core) maybeVote() {
-	if !c.isOfCurrentRound(c.lock) || c.hasSigned(&c.round.votes) || c.err != nil {
+	if c.isBehind() || c.err != nil || c.syncedLock == nil || c.syncedLock.View() != c.state.View {
 		return
 	}
-	c.startExecution(c.lockedBlock)
-	if block := c.executed; !c.lock.IsPartial && block.assumedParts != 0 {
-		// Only a partial lock vouches for the parts that the execution has assumed to be valid.
-		c.checkParts(block, block.assumedParts, 0, func(bool) { c.maybeVote() })
-		return
+	for height := c.getNextHeight(); height <= min(c.syncedLock.Height, c.getExecutedHeight()); height++ {
+		s, executed := c.getSlot(height), c.executed[c.getOffset(height)]
+		if executed.block.Hash() != s.block.Hash() || s.needsConfirmation(executed.block) {
+			return
+		}
+		if c.hasSigned(&s.votes) {
+			continue
+		}
+		if height > c.round.preparedHeight {
+			c.counters.VotesWithoutPrepare++
+		}
+		if s.hasPartialLock {
+			c.counters.VotesWithPartialLock++
+		}
+		c.addOwnSignature(&s.votes, proof.VoteDigest(c.state.View, executed.header.Hash()))
+		c.sendMessage(c.Leader(), &Vote{c.getOwnSignature(s, &s.votes)})
 	}
-	if !c.hasSyncedLock() || c.stages[eventloop.ExecuteStage].isBusy() {
-		return
-	}
-	if !c.hasPrepared() {
-		c.counters.VotesWithoutPrepare++
-	}
-	if c.lock.IsPartial {
-		c.counters.VotesWithPartialLock++
-	}
-	c.addOwnSignature(&c.round.votes, proof.VoteDigest(c.state.View, c.executedHeader.Hash()))
-	c.sendMessage(c.Leader(), &Vote{c.getOwnSignature(&c.round.votes)})
 }
 
+// maybeCertify reports whether it has produced the certificate of the next block.
 func (c *Core) maybeCertify() bool {
-	votes, found := c.collectQuorum(&c.round.votes)
+	if len(c.round.slots) == 0 || c.isBehind() || c.getExecutedHeight() == c.CommittedHeight() {
+		return false
+	}
+	votes, found := c.collectQuorum(&c.round.slots[0].votes)
 	if found {
-		commit := &Commit{proof.CertifiedHeader{Header: c.executedHeader, Certificate: votes}}
+		commit := &Commit{proof.CertifiedHeader{Header: c.executed[0].header, Certificate: votes}}
 		c.broadcastMessage(commit)
 		c.recordCertificate(&commit.CertifiedHeader)
 	}
 	return found
 }
 
-// resendRound repeats what the leader still waits for an answer to.
+// resendRound repeats what the replica still waits for an answer to.
 func (c *Core) resendRound() {
 	for to := range uint8(proof.ReplicaCount) {
-		if c.round.votes.received.Contains(to) {
-			continue
+		var proposalFrames [][]byte
+		var lockFrame []byte
+		lacksVote := false
+		for _, s := range c.round.slots {
+			if (s.prepares.received | s.partialPrepares.received | s.votes.received).Contains(to) {
+				proposalFrames = nil // The peer has this block and its ancestors.
+			} else if s.proposalFrame != nil {
+				proposalFrames = append(proposalFrames, s.proposalFrame)
+			}
+			lacksVote = lacksVote || !s.votes.received.Contains(to)
+			if s.lockFrame != nil && lacksVote {
+				lockFrame = s.lockFrame
+			}
 		}
-		if c.round.proposalFrame != nil && !(c.round.prepares.received | c.round.partialPrepares.received).Contains(to) {
-			c.resendProposal(to)
+		if len(proposalFrames) > 0 && to != c.index {
+			c.resendProposals(to, proposalFrames)
 		}
-		if c.round.lockFrame != nil {
-			c.sendFrame(to, c.round.lockFrame)
+		if lockFrame != nil {
+			c.sendFrame(to, lockFrame)
 		}
 	}
-	if c.round.report != nil && !c.hasPrepared() {
+	if c.round.report != nil {
 		c.sendMessage(c.Leader(), c.round.report)
 	}
 }

@@ -59,17 +59,19 @@ func (c *Core) handleFetchRequest(from uint8, request *FetchRequest) {
 	}
 }
 
-// sendBlocks sends the committed blocks from firstHeight on, which have size bytes. It adds the locked block
-// if that is next: the only honest replicas that have a certified block may not have seen its certificate.
+// sendBlocks sends the committed blocks from firstHeight on, which have size bytes. It adds the locked blocks
+// that follow them: the only honest replicas that have a certified block may not have seen its certificate.
 func (c *Core) sendBlocks(to uint8, firstHeight uint64, blocks []FetchedBlock, size int) {
-	nextHeight := firstHeight + uint64(len(blocks))
-	if nextHeight > c.CommittedHeight() && c.lock != nil && c.lock.Height == nextHeight && fitsResponse(blocks, size, c.lockedBlock) {
-		blocks, size = append(blocks, FetchedBlock{Block: c.lockedBlock}), size+len(c.lockedBlock.Encoded())
+	var lock *Lock
+	for _, block := range c.lockedBlocks {
+		if block.Height == firstHeight+uint64(len(blocks)) && fitsResponse(blocks, size, block) {
+			blocks, size, lock = append(blocks, FetchedBlock{Block: block}), size+len(block.Encoded()), c.lock
+		}
 	}
 	c.peers[to].serving.servedBytes += size + len(blocks)*blockReadCost
 	// A damaged block is reported as pruned too, because in both cases the requester must get it
 	// from another peer or install a snapshot.
-	c.sendMessage(to, &FetchResponse{Blocks: blocks, Pruned: len(blocks) == 0 && firstHeight <= c.CommittedHeight()})
+	c.sendMessage(to, &FetchResponse{Blocks: blocks, Lock: lock, Pruned: len(blocks) == 0 && firstHeight <= c.CommittedHeight()})
 }
 
 func fitsResponse(blocks []FetchedBlock, size int, added *Block) bool {

@@ -31,11 +31,19 @@ func (s *stage) finishTask() {
 	}
 }
 
-// runOnStage calls work and then adoptResult: at once for a small block, which is not worth two wake-ups.
-func (c *Core) runOnStage(kind eventloop.Stage, block *Block, work, adoptResult func()) {
+// advanceStages gives each idle stage its next task, and reports whether one had any.
+func (c *Core) advanceStages() (isChanged bool) {
+	for c.err == nil && c.maybeCheckBlock() {
+		isChanged = true
+	}
+	isChanged = c.maybeSyncLog() || isChanged
+	return c.maybeExecuteBlock() || isChanged
+}
+
+// runOnStage calls work and then adoptResult on an idle stage. Unless isConcurrent, it does so at once, which saves two wake-ups.
+func (c *Core) runOnStage(kind eventloop.Stage, isConcurrent bool, work, adoptResult func()) {
 	s := &c.stages[kind]
-	s.finishTask()
-	if !c.isLarge(block) {
+	if !isConcurrent {
 		c.measureWork()
 		work()
 		adoptResult()
@@ -61,7 +69,7 @@ func (c *Core) pollStages() {
 	}
 }
 
-// HasBusyStage reports whether a task is unfinished, and so may be using the Log.
+// HasBusyStage reports whether a task is unfinished.
 func (c *Core) HasBusyStage() bool { return c.getStageDeadline() != math.MaxInt64 }
 
 func (c *Core) getStageDeadline() time.Duration {

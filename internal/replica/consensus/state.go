@@ -104,9 +104,9 @@ func ParseState(encoded []byte) (State, error) {
 type Disk struct {
 	State           State
 	CommittedHeight uint64
-	// Lock and LockedBlock are of the last vote above CommittedHeight, if any.
-	Lock        *Lock
-	LockedBlock *Block
+	// Lock is the highest one above CommittedHeight, if any, and LockedBlocks is its chain.
+	Lock         *Lock
+	LockedBlocks []*Block
 }
 
 // ReadDisk summarizes log, whose highest committed block is at committedHeight.
@@ -123,19 +123,31 @@ func ReadDisk(log Log, committedHeight uint64) (Disk, error) {
 }
 
 func (d *Disk) readLock(log Log) error {
-	if log.HighestHeight() <= d.CommittedHeight {
-		return nil
+	var chain []*Block
+	for height := d.CommittedHeight + 1; height <= log.HighestHeight(); height++ {
+		encodedBlock, encodedLock, err := log.ReadBlock(height)
+		if err == nil {
+			var block *Block
+			block, err = ParseBlock(encodedBlock)
+			chain = append(chain, block)
+		}
+		if err == nil && len(encodedLock) > 0 {
+			reader := codec.NewReader(encodedLock)
+			d.Lock, d.LockedBlocks = new(Lock), chain
+			d.Lock.Decode(&reader)
+			err = reader.Finish()
+		}
+		if err != nil {
+			return fmt.Errorf("read locked block at height %d: %w", height, err)
+		}
 	}
-	encodedBlock, encodedLock, err := log.ReadBlock(d.CommittedHeight + 1)
-	if err == nil && len(encodedLock) > 0 {
-		reader := codec.NewReader(encodedLock)
-		d.Lock = new(Lock)
-		d.Lock.Decode(&reader)
-		d.LockedBlock, err = ParseBlock(encodedBlock)
-		err = errors.Join(err, reader.Finish())
-	}
-	if err != nil {
-		return fmt.Errorf("read locked block at height %d: %w", d.CommittedHeight+1, err)
+	return nil
+}
+
+// getLockAbove returns the lock if it covers a block above height, and otherwise nil.
+func (d Disk) getLockAbove(height uint64) *Lock {
+	if d.Lock != nil && d.Lock.Height > height {
+		return d.Lock
 	}
 	return nil
 }
@@ -150,8 +162,10 @@ func PlanRebuild(intact [2]Disk) (sourceIndex int, state State, err error) {
 		}
 	}
 	first, second := intact[0], intact[1]
-	if second.CommittedHeight > first.CommittedHeight ||
-		second.CommittedHeight == first.CommittedHeight && second.Lock.outranks(first.Lock) {
+	// The source and its two copies are a quorum, so it must have the lock of every block that may be certified.
+	committedHeight := max(first.CommittedHeight, second.CommittedHeight)
+	firstLock, secondLock := first.getLockAbove(committedHeight), second.getLockAbove(committedHeight)
+	if secondLock.outranks(firstLock) || !firstLock.outranks(secondLock) && second.CommittedHeight > first.CommittedHeight {
 		sourceIndex = 1
 	}
 	view := max(first.State.View, second.State.View) + rebuildViewStep

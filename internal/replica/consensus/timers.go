@@ -37,7 +37,7 @@ type timers struct {
 	inputTime               clock.Instant
 	inputStart, oldestStart time.Duration
 
-	// workTime is how long the replica has spent on the next block. While
+	// workTime is how long the replica has spent on blocks since its last commit. While
 	// isWorking, the Core asks for a Tick at once, whose time ends that work.
 	// isStageWorking counts the time until the next Tick, and asks for none.
 	isWorking, isStageWorking bool
@@ -47,23 +47,32 @@ type timers struct {
 	lockedViewCount         int
 	backoffCount            int
 	peakLatency, lastCommit time.Duration
-	stall                   stallRecord
+	// commitTimes has the last commits, by height.
+	commitTimes [MaxWindowBlocks]time.Duration
+	stall       stallRecord
 }
 
-// advance ignores time far past the requested Tick: then this process did not
+// advanceTime ignores time far past the requested Tick: then this process did not
 // run, which says nothing about the leader.
-func (t *timers) advance(now clock.Reading) {
+func (c *Core) advanceTime(now clock.Reading) {
 	const maxLateness = 100 * time.Millisecond
+	t := &c.timers
 	requested, actual := max(t.next-t.elapsed, 0), now.Monotonic.Sub(t.now.Monotonic)
 	step := min(actual, requested+maxLateness)
 	t.stall.addSample(t.elapsed+step, actual-requested)
 	if (t.isWorking || t.isStageWorking) && step > 0 {
+		for _, s := range c.round.slots {
+			if t.isWorking || s.isAtStage {
+				s.workTime += step
+			}
+		}
 		t.isWorking, t.workTime = false, t.workTime+step
 	}
 	t.elapsed, t.now = t.elapsed+step, now
 }
 
-func (t *timers) recordCommit() {
+func (t *timers) recordCommit(height uint64) {
+	t.commitTimes[height%MaxWindowBlocks] = t.elapsed
 	t.peakLatency = t.getPeakLatency(t.elapsed)
 	if t.isWaiting {
 		t.peakLatency = max(t.peakLatency, t.elapsed-t.waitStart)
@@ -128,7 +137,7 @@ func (c *Core) updateWaiting() {
 			isWaiting, t.oldestStart = true, min(t.oldestStart, pending.since)
 		}
 	}
-	isWaiting = isWaiting || c.LastVotedHeight() > c.CommittedHeight() || c.hasPrepared()
+	isWaiting = isWaiting || c.LastVotedHeight() > c.CommittedHeight() || c.round.preparedHeight > c.CommittedHeight()
 	if isWaiting && !t.isStalled {
 		t.stallStart = t.elapsed
 	}
@@ -177,13 +186,18 @@ func (c *Core) scheduleTimer() {
 	t := &c.timers
 	t.next = min(t.statusAt, c.getSilenceCheckTime(), c.getPartialDeadline(), c.getStageDeadline())
 	t.isStageWorking = c.needsWorkTime() && c.HasBusyStage()
+	for _, s := range c.round.slots {
+		height := s.block.Height
+		s.isAtStage = height > max(c.round.preparedHeight, c.getLockedHeight()) || height > c.getExecutedHeight() ||
+			height <= c.getLockedHeight() && !c.hasSigned(&s.votes)
+	}
 	if c.needsResend() {
 		t.next = min(t.next, t.resendAt)
 	}
 	if t.isWaiting && !c.hasTimedOut() {
 		t.next = min(t.next, c.getConfirmationTime(c.getProgressDeadline()), c.getCensorshipDeadline())
 	}
-	if c.isBehind() && !c.HasBusyStage() {
+	if c.isBehind() && (c.fetch.retryAt > 0 || !c.HasBusyStage()) {
 		t.next = min(t.next, c.fetch.retryAt)
 	}
 }

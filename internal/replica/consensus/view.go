@@ -93,14 +93,7 @@ func (c *Core) requestView(view uint64, cause *uint64) {
 	c.state.RequestedView = view
 	c.syncState()
 	c.broadcastStatus()
-	c.revertUnlockedBlock()
-}
-
-// revertUnlockedBlock undoes a block that nobody need propose again, because it would keep reads waiting.
-func (c *Core) revertUnlockedBlock() {
-	if c.lock == nil {
-		c.RevertExecution()
-	}
+	c.revertUnlockedBlocks()
 }
 
 func (c *Core) enterView(view uint64) {
@@ -115,5 +108,5 @@ func (c *Core) enterView(view uint64) {
 	}
 	c.maybeBeginSlowStart()
 	c.startRound()
-	c.revertUnlockedBlock()
+	c.revertUnlockedBlocks()
 }

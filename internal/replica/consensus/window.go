@@ -1,0 +1,124 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// The uncommitted blocks form a chain, in which each names the hash of its parent. A prepare or a lock
+// covers a block and all its ancestors. Every chain in this package starts at the next height to commit.
+const (
+	// MaxWindowBlocks bounds a chain. The restart rule depends on it, so it must never decrease.
+	MaxWindowBlocks = 8
+	// maxWindowBytes is the payload size from which a chain grows no further.
+	maxWindowBytes = 16 << 20
+
+	// A lock or a certificate waits on its link behind the proposals that were sent before it. So a leader has at most
+	// maxUnlockedBlocks without a lock, and only one block in progress while a lock takes longer than maxLockDelay.
+	maxUnlockedBlocks = 2
+	maxLockDelay      = 250 * time.Millisecond
+	// maxUnexecutedBlocks keeps the leader's execute stage busy. More would only queue there, and not in the pool.
+	maxUnexecutedBlocks = 2
+)
+
+// getOffset returns the index of an uncommitted height in a chain. It is huge for a committed one.
+func (c *Core) getOffset(height uint64) uint64 { return height - c.getNextHeight() }
+
+// getCommittedBlockHash returns the zero value at genesis.
+func (c *Core) getCommittedBlockHash() proof.Hash {
+	if c.committed == nil {
+		return proof.Hash{}
+	}
+	return c.committed.Header.InputsDigest
+}
+
+// followsCommitted also accepts the hash of the committed header, which the blocks of earlier releases name.
+func (c *Core) followsCommitted(block *Block) bool {
+	return block.Parent == c.getCommittedBlockHash() || block.Parent == c.committedHash
+}
+
+// isBarrier reports whether block must commit before a replica accepts a child. After a nonce, a report
+// that the recovered replica has forgotten could otherwise justify a block that replaces its later votes.
+func (c *Core) isBarrier(block *Block) bool {
+	if !block.isClassified {
+		block.isClassified, block.isBarrier = true, len(block.Nonces) > 0 || c.application.IsBarrier(block)
+	}
+	return block.isBarrier
+}
+
+// findBlock returns the uncommitted block with the given height and hash, or nil.
+// Of several copies it prefers the one whose decoded form is in use.
+func (c *Core) findBlock(height uint64, hash proof.Hash) *Block {
+	offset := c.getOffset(height)
+	var candidates [3]*Block
+	if offset < uint64(len(c.executed)) {
+		candidates[0] = c.executed[offset].block
+	}
+	if s := c.getSlot(height); s != nil {
+		candidates[1] = s.block
+	}
+	if offset < uint64(len(c.lockedBlocks)) {
+		candidates[2] = c.lockedBlocks[offset]
+	}
+	for _, block := range candidates {
+		if block != nil && block.Hash() == hash {
+			return block
+		}
+	}
+	return c.buffer.findBlock(offset, hash)
+}
+
+// findChain returns the chain that ends with the given block. It returns nil if that is not a valid
+// chain, or if the replica lacks one of its blocks, the highest of which is then at missingHeight.
+func (c *Core) findChain(height uint64, hash proof.Hash) (chain []*Block, missingHeight uint64) {
+	if c.getOffset(height) >= MaxWindowBlocks {
+		return nil, 0
+	}
+	for ; height > c.CommittedHeight(); height-- {
+		block := c.findBlock(height, hash)
+		if block == nil {
+			return nil, height
+		}
+		if len(chain) > 0 && c.isBarrier(block) {
+			return nil, 0
+		}
+		chain, hash = append(chain, block), block.Parent
+	}
+	slices.Reverse(chain)
+	if !c.followsCommitted(chain[0]) {
+		return nil, 0
+	}
+	return chain, 0
+}
+
+func countCommonBlocks(first, second []*Block) (count int) {
+	for count < min(len(first), len(second)) && first[count].Hash() == second[count].Hash() {
+		count++
+	}
+	return count
+}
+
+// canExtendChain reports whether the replica may prepare a child of the round's last block.
+func (c *Core) canExtendChain() bool {
+	slots, payloadBytes := c.round.slots, 0
+	if len(slots) == 0 {
+		return true
+	}
+	for _, s := range slots {
+		payloadBytes += len(s.block.Payload)
+	}
+	last := slots[len(slots)-1]
+	return len(slots) < MaxWindowBlocks && payloadBytes < maxWindowBytes && !c.isBarrier(last.block) &&
+		last.block.Height <= max(c.round.preparedHeight, c.getLockedHeight())
+}
+
+// isWindowOpen reports whether a leader with uncommitted blocks should propose another. The first block
+// of a view commits alone, so the pending ancestors of a new block are always the leader's own.
+func (c *Core) isWindowOpen() bool {
+	slots := c.round.slots
+	height := c.getNextHeight() + uint64(len(slots))
+	return len(slots) < c.options.WindowBlocks && c.hasCertificateOfView() && slots[0].isNew && c.round.lockDelay <= maxLockDelay &&
+		height <= c.getLockedHeight()+maxUnlockedBlocks && height <= c.getExecutedHeight()+maxUnexecutedBlocks && c.canExtendChain()
+}
