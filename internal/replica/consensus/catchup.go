@@ -25,13 +25,24 @@ type fetchState struct {
 	hasProgressed bool
 }
 
-func (c *Core) isBehind() bool { return c.CertifiedHeight() > c.CommittedHeight() }
+func (c *Core) hasLaterCertificate() bool { return c.CertifiedHeight() > c.CommittedHeight() }
+
+// isBehind reports whether the replica must catch up before it takes part in a view change or votes. That excludes
+// one that has all certified blocks and lacks the certificate of the next: a liar or a power loss may have
+// destroyed it, and another view must then certify that block again.
+func (c *Core) isBehind() bool {
+	if !c.hasLaterCertificate() || c.findCertificate(c.getNextHeight()) != nil {
+		return c.hasLaterCertificate()
+	}
+	chain, _ := c.findChain(c.CertifiedHeight(), c.highest.Header.InputsDigest)
+	return chain == nil
+}
 
 // NeedsSnapshot reports whether the peers have pruned the next block. One
 // peer's claim counts only once the others have failed to supply it.
 func (c *Core) NeedsSnapshot() bool {
 	prunedCount := c.fetch.pruned.Len()
-	return c.isBehind() && (prunedCount >= weakQuorumSize || prunedCount > 0 && c.fetch.failureCount >= proof.ReplicaCount-1)
+	return c.hasLaterCertificate() && (prunedCount >= weakQuorumSize || prunedCount > 0 && c.fetch.failureCount >= proof.ReplicaCount-1)
 }
 
 // IsCatchingUp reports whether the replica has committed a block since it fell behind.
@@ -97,6 +108,10 @@ func (c *Core) maybeFetchBlocks() {
 	if f.isPending {
 		f.selectPeer(unavailable)
 		c.counters.FetchesSent++
+		// If no peer has the next certificate, their locked blocks may not fit into one response.
+		if _, missingHeight := c.findChain(c.CertifiedHeight(), c.highest.Header.InputsDigest); missingHeight != 0 && f.failureCount%2 == 1 {
+			height = missingHeight
+		}
 		c.requestBlocks(f.peer, height)
 	}
 }

@@ -61,6 +61,7 @@ func newReplicaSigner(index uint8) symbolic.Signer { return symbolic.NewSigner(f
 func newCluster(t testing.TB) *cluster { return newClusterWithOptions(t, Options{}) }
 
 func newClusterWithOptions(t testing.TB, options Options) *cluster {
+	options.WindowBlocks = MaxWindowBlocks
 	c := &cluster{
 		t: t, options: options, now: clock.Reading{Wall: testStartTime, Monotonic: clock.Start},
 		headers: map[uint64]proof.Header{}, signatures: map[signaturePosition][64]byte{},
@@ -104,6 +105,9 @@ func (n *node) readClock() clock.Reading {
 func (n *node) start() {
 	c := n.cluster
 	c.startCount++
+	if last := len(n.log.records) - 1; last >= 0 && n.log.records[last].blocks != nil && n.log.records[last].lock == nil {
+		n.log.records = n.log.records[:last] // Its commit was lost.
+	}
 	n.log.syncedCount = len(n.log.records)
 	n.application = &listApplication{log: n.log, onCommit: c.checkAgreement}
 	config := Config{
@@ -111,14 +115,11 @@ func (n *node) start() {
 		Log: n.log, Marks: &n.marks, Network: n, Application: n.application, Options: c.options,
 	}
 	binary.BigEndian.PutUint64(config.Seed[:], c.startCount)
-	var block *Block
-	for _, record := range n.log.records {
-		if record.block != nil {
-			block, _ = ParseBlock(record.block)
-		} else if record.certified != nil {
-			config.Committed, _ = proof.ParseCertifiedHeader(record.certified)
-			n.application.payloads = append(n.application.payloads, string(block.Payload))
-		}
+	config.Committed = n.log.getCommitted()
+	n.application.headers = []proof.Header{config.Committed.Header}
+	for _, record := range n.log.listBlocks()[:config.Committed.Header.Height] {
+		block, _ := ParseBlock(record.blocks[0])
+		n.application.payloads = append(n.application.payloads, string(block.Payload))
 	}
 	n.core, n.err = New(config, n.readClock())
 	if n.err != nil {
@@ -141,7 +142,7 @@ func (n *node) tick() {
 		return
 	}
 	n.err = n.core.Tick(n.readClock())
-	if len(n.application.pending) > 0 && n.core.CanPropose() {
+	if n.application.hasUnproposedInput() && n.core.CanPropose() {
 		n.core.Propose(n.readClock())
 	}
 }
@@ -206,9 +207,10 @@ func (n *node) checkSignature(message Message) {
 
 // checkVoteIsDurable fails unless the synced log and the mark have the lock of vote.
 func (n *node) checkVoteIsDurable(vote RoundSignature) {
-	disk, err := ReadDisk(&memoryLog{records: n.log.records[:n.log.syncedCount]}, vote.Height-1)
+	synced := &memoryLog{records: n.log.records[:n.log.syncedCount]}
+	disk, err := ReadDisk(synced, synced.getCommitted().Header.Height)
 	mark, _ := ReadMark(&n.marks)
-	if err != nil || disk.Lock == nil || disk.Lock.View() != vote.View || mark.VotedHeight() != vote.Height || mark.LockRank != vote.View+1 {
+	if err != nil || disk.Lock == nil || disk.Lock.View() != vote.View || disk.Lock.Height < vote.Height || mark.VotedHeight() < vote.Height || mark.LockRank != vote.View+1 {
 		n.cluster.t.Fatalf("replica %d voted in view %d at height %d with synced lock %v and mark %v: %v", n.index, vote.View, vote.Height, disk.Lock, mark, err)
 	}
 }

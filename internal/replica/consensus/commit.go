@@ -163,12 +163,12 @@ func (c *Core) dropCommittedBlock(block *Block) {
 
 func (c *Core) setCommitted(certified *proof.CertifiedHeader) {
 	c.committed, c.committedHash = certified, certified.Header.Hash()
-	if !c.isBehind() {
+	if !c.hasLaterCertificate() {
 		c.highest = certified
 	}
 	c.rejection, c.round.report, c.round.probedAt = nil, nil, 0
 	c.start.adoption.recordCommit(certified)
-	c.fetch.pruned, c.fetch.failureCount, c.fetch.hasProgressed = 0, 0, c.isBehind()
+	c.fetch.pruned, c.fetch.failureCount, c.fetch.hasProgressed = 0, 0, c.hasLaterCertificate()
 	c.timers.recordCommit(certified.Header.Height)
 }
 

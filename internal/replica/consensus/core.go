@@ -251,7 +251,7 @@ func (c *Core) CertifiedHeight() uint64 { return getHeight(c.highest) }
 // LastVotedHeight returns the height that must be committed before the replica answers
 // a read that arrives now. It decreases only if a view change drops uncertified blocks.
 func (c *Core) LastVotedHeight() uint64 {
-	height := c.CommittedHeight() + uint64(len(c.lockedBlocks))
+	height := max(c.CommittedHeight()+uint64(len(c.lockedBlocks)), c.start.certifiedHeight)
 	if peerLock := c.start.adoption.lock; peerLock != nil {
 		return max(height, peerLock.Height)
 	}

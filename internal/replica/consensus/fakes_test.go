@@ -16,8 +16,10 @@ import (
 var errNoRecord = errors.New("no such record")
 
 type logRecord struct {
-	height                        uint64
-	state, block, lock, certified []byte
+	height                 uint64
+	state, lock, certified []byte
+	// blocks start at height, and lock is that of the last.
+	blocks [][]byte
 }
 
 // memoryLog implements Log. Records from syncedCount on are lost with the power.
@@ -49,8 +51,34 @@ func (l *memoryLog) State() []byte {
 
 func (l *memoryLog) AppendState(state []byte) { l.records = append(l.records, logRecord{state: state}) }
 
-func (l *memoryLog) AppendBlock(height uint64, block, lock []byte) {
-	l.records = append(l.records, logRecord{height: height, block: block, lock: lock})
+func (l *memoryLog) AppendBlock(height uint64, block, _ []byte) {
+	l.AppendLockedBlocks(height, [][]byte{block}, nil)
+}
+
+func (l *memoryLog) AppendLockedBlocks(firstHeight uint64, blocks [][]byte, lock []byte) {
+	l.records = append(l.records, logRecord{height: firstHeight, blocks: blocks, lock: lock})
+}
+
+// listBlocks returns one record per height. A block without a lock counts only with its commit.
+func (l *memoryLog) listBlocks() (blocks []logRecord) {
+	for index, record := range l.records {
+		if record.blocks == nil || record.lock == nil && (index+1 == len(l.records) || l.records[index+1].certified == nil) {
+			continue
+		}
+		blocks = blocks[:record.height-1]
+		for offset := range record.blocks {
+			blocks = append(blocks, logRecord{blocks: record.blocks[offset:]})
+		}
+		blocks[len(blocks)-1].lock = record.lock
+	}
+	return blocks
+}
+
+// getCommitted returns the zero value at genesis.
+func (l *memoryLog) getCommitted() proof.CertifiedHeader {
+	record, _ := l.findLast(func(r logRecord) bool { return r.certified != nil })
+	certified, _ := proof.ParseCertifiedHeader(record.certified)
+	return certified
 }
 
 func (l *memoryLog) Sync() error {
@@ -61,16 +89,16 @@ func (l *memoryLog) Sync() error {
 	return l.syncErr
 }
 
-func (l *memoryLog) HighestHeight() uint64 {
-	record, _ := l.findLast(func(r logRecord) bool { return r.block != nil })
-	return record.height
-}
+func (l *memoryLog) HighestHeight() uint64 { return uint64(len(l.listBlocks())) }
 
 func (l *memoryLog) FirstHeight() (uint64, int64) { return max(l.firstHeight, 1), 0 }
 
 func (l *memoryLog) ReadBlock(height uint64) (block, lock []byte, err error) {
-	record, err := l.findLast(func(r logRecord) bool { return r.block != nil && r.height == height })
-	return record.block, record.lock, err
+	blocks := l.listBlocks()
+	if height-1 >= uint64(len(blocks)) {
+		return nil, nil, errNoRecord
+	}
+	return blocks[height-1].blocks[0], blocks[height-1].lock, nil
 }
 
 func (l *memoryLog) ReadCommit(height uint64) (certified, events []byte, err error) {
@@ -79,8 +107,9 @@ func (l *memoryLog) ReadCommit(height uint64) (certified, events []byte, err err
 }
 
 type pendingInput struct {
-	name  string
-	since clock.Instant
+	name       string
+	since      clock.Instant
+	isProposed bool
 }
 
 // backlogInputCount pending inputs are a backlog, and each is one quota.
@@ -88,10 +117,11 @@ const backlogInputCount = 3
 
 // listApplication implements Application. A payload is a list of input names.
 type listApplication struct {
-	log         *memoryLog
-	pending     []pendingInput
-	payloads    []string
-	isOpen      bool
+	log      *memoryLog
+	pending  []pendingInput
+	payloads []string
+	// headers are those of the committed block and of the executed ones.
+	headers     []proof.Header
 	isCorrupt   bool
 	skipsChecks bool
 	onCommit    func(*Block, *proof.CertifiedHeader)
@@ -107,17 +137,37 @@ func (a *listApplication) hasCommitted(name string) bool {
 
 func (a *listApplication) addInput(name string, now clock.Reading) {
 	if !a.hasCommitted(name) {
-		a.pending = append(a.pending, pendingInput{name, now.Monotonic})
+		a.pending = append(a.pending, pendingInput{name: name, since: now.Monotonic})
 	}
 }
 
 func (a *listApplication) BuildPayload(receipt.Timestamp) ([]byte, any) {
 	var names []string
-	for _, input := range a.pending {
-		names = append(names, input.name)
+	for index, input := range a.pending {
+		if !input.isProposed {
+			names, a.pending[index].isProposed = append(names, input.name), true
+		}
 	}
 	return []byte(strings.Join(names, " ")), nil
 }
+
+func (a *listApplication) hasUnproposedInput() bool {
+	return slices.ContainsFunc(a.pending, func(input pendingInput) bool { return !input.isProposed })
+}
+
+func (a *listApplication) DiscardProposals() {
+	for index := range a.pending {
+		a.pending[index].isProposed = false
+	}
+}
+
+func (*listApplication) IsBarrier(block *Block) bool {
+	return strings.Contains(string(block.Payload), "barrier")
+}
+
+func (*listApplication) CanExecuteBlock() bool { return true }
+
+func (a *listApplication) countUncommittedBlocks() int { return len(a.headers) - 1 }
 
 func (a *listApplication) CheckBlock(block *Block) error {
 	if string(block.Payload) == "invalid" || findParts(block, forgedInput) != 0 {
@@ -147,22 +197,22 @@ func (a *listApplication) CheckParts(block *Block, parts PartSet) bool {
 	return a.skipsChecks || (findParts(block, forgedInput)|findParts(block, unsignedInput))&parts == 0
 }
 
-func (a *listApplication) setOpen(isOpen bool) {
-	if a.isOpen == isOpen {
-		panic("ExecuteBlock does not alternate with CommitBlock or RevertBlock")
-	}
-	a.isOpen = isOpen
-}
-
 func (a *listApplication) ExecuteBlock(block *Block) proof.Header {
-	a.setOpen(true)
-	header := proof.Header{Height: block.Height, Parent: block.Parent, Time: block.Time, InputsDigest: block.Hash()}
+	header := proof.Header{Height: block.Height, Time: block.Time, InputsDigest: block.Hash()}
+	parent := a.headers[len(a.headers)-1]
+	if block.Height != parent.Height+1 || block.Parent != parent.InputsDigest && a.countUncommittedBlocks() > 0 {
+		panic("ExecuteBlock got a block that is not a child of the last one")
+	}
+	if block.Height > 1 {
+		header.Parent = parent.Hash()
+	}
 	if block.Decoded == nil {
 		header.EventsRoot[0] = byte(findParts(block, unsignedInput))
 	}
 	if a.isCorrupt {
 		header.WritesDigest[0] = 1
 	}
+	a.headers = append(a.headers, header)
 	return header
 }
 
@@ -174,10 +224,13 @@ func (a *listApplication) DecodeAhead(blocks []*Block, commitNext func() bool) {
 	}
 }
 
-func (a *listApplication) RevertBlock() { a.setOpen(false) }
+func (a *listApplication) RevertBlock() { a.headers = a.headers[:len(a.headers)-1] }
 
 func (a *listApplication) CommitBlock(block *Block, certified *proof.CertifiedHeader) Progress {
-	a.setOpen(false)
+	a.headers = a.headers[1:]
+	if a.headers[0] != certified.Header {
+		panic("CommitBlock got a block that is not the oldest executed one")
+	}
 	a.log.records = append(a.log.records, logRecord{height: block.Height, certified: certified.AppendTo(nil)})
 	a.payloads = append(a.payloads, string(block.Payload))
 	names, pendingCount := strings.Fields(string(block.Payload)), len(a.pending)

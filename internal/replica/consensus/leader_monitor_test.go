@@ -10,11 +10,11 @@ func TestOccasionalSlowRoundsDoNotKeepTheBackoff(t *testing.T) {
 	core := &Core{}
 	core.monitor.recordTimeout(0)
 	for index := range 2 * fastRoundLimit {
-		core.round = round{startedAt: core.timers.elapsed, isTimed: true}
+		s := &slot{startedAt: core.timers.elapsed, isTimed: true}
 		if index%slowRoundPeriod == 0 {
 			core.timers.elapsed += 2 * minRoundDelay
 		}
-		core.monitorRound(blockInterval)
+		core.monitorRound(s, blockInterval)
 	}
 	if core.monitor.fastRoundCount != fastRoundLimit {
 		t.Errorf("fastRoundCount is %d, expected %d", core.monitor.fastRoundCount, fastRoundLimit)
@@ -27,9 +27,9 @@ func TestRoundTripOfAnEarlierLoadIsMeasuredAgain(t *testing.T) {
 	follower.start()
 	core := follower.core
 	core.monitor.roundTrip = roundDuration / 2
-	core.round = round{startedAt: core.timers.elapsed, isTimed: true}
+	s := &slot{startedAt: core.timers.elapsed, isTimed: true}
 	core.timers.elapsed += roundDuration
-	core.monitorRound(roundDuration)
+	core.monitorRound(s, roundDuration)
 	core.timers.elapsed += time.Millisecond
 	core.recordPingResponse(2, core.monitor.ping)
 	if core.monitor.roundTrip > roundDuration/3 {

@@ -30,7 +30,7 @@ func TestProposalFloodUsesBoundedMemory(t *testing.T) {
 	}
 	size := 0
 	for _, slot := range c.nodes[1].core.buffer.slots {
-		if block := slot.blocks[3]; block != nil {
+		if block := slot.received[3].block; block != nil {
 			size += len(block.Payload)
 		}
 	}
@@ -53,11 +53,11 @@ func TestAbandonedProposalIsRevertedAtTheTimeout(t *testing.T) {
 	follower := c.nodes[1].core
 	c.nodes[0].Send(1, EncodeFrame(0, &Proposal{Block: &Block{Height: 1, Parent: follower.committedHash, Time: c.nodes[0].readClock().Wall}}))
 	c.runFor(0, deliverAll)
-	if follower.executed == nil {
+	if len(follower.executed) == 0 {
 		t.Fatalf("the follower did not execute the proposal: %v", follower.rejection)
 	}
 	c.runFor(3*time.Second, deliverAll)
-	if follower.executed != nil || follower.View() != 0 {
+	if len(follower.executed) > 0 || follower.View() != 0 {
 		t.Errorf("the executed block is %v in view %d, expected none in view 0", follower.executed, follower.View())
 	}
 }

@@ -1,7 +1,5 @@
 package consensus
 
-import "github.com/tevora-clearing/tessera/proof"
-
 type memoryMarks struct {
 	mark       []byte
 	bindingErr error
@@ -18,13 +16,7 @@ func (m *memoryMarks) WriteMark(mark []byte) error {
 // adoptDisk stops the node, and does what "replica adopt" does.
 func (n *node) adoptDisk() error {
 	n.core = nil
-	var committed proof.CertifiedHeader
-	for _, record := range n.log.records {
-		if record.certified != nil {
-			committed, _ = proof.ParseCertifiedHeader(record.certified)
-		}
-	}
-	state, mark, err := PlanAdoption(n.log, &n.marks, committed, 0)
+	state, mark, err := PlanAdoption(n.log, &n.marks, n.log.getCommitted(), 0)
 	if err != nil {
 		return err
 	}

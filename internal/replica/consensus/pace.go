@@ -54,7 +54,7 @@ func (c *Core) recordProgress(block *Block, interval time.Duration, progress Pro
 	switch {
 	case !p.hasBacklog || !progress.HasBacklog:
 		p.excess = 0
-	case c.isBehind():
+	case c.hasLaterCertificate():
 		// The block may predate the backlog. The excess stays, since a leader can leave a follower behind.
 	default:
 		p.excess = max(p.excess+interval-time.Duration(float64(allowance<<p.backoffCount)*progress.QuotaCount), 0)

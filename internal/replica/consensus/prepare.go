@@ -28,10 +28,11 @@ func (c *Core) canPrepare() bool { return c.canSign() && c.suspension == nil && 
 // maybeAcceptProposal reports whether it has added a slot, whose payload advanceChecks then checks.
 func (c *Core) maybeAcceptProposal() bool {
 	height := c.getProposalHeight()
-	if !c.canPrepare() || height <= max(c.round.preparedHeight, c.CertifiedHeight()) || !c.canExtendChain() {
+	needsReports := len(c.round.slots) == 0 && !c.hasCertificateOfView()
+	isCertified := height <= c.CertifiedHeight() && (c.isBehind() || !needsReports)
+	if !c.canPrepare() || height <= c.round.preparedHeight || isCertified || !c.canExtendChain() {
 		return false
 	}
-	needsReports := len(c.round.slots) == 0 && !c.hasCertificateOfView()
 	held := c.findProposal(height, needsReports)
 	if held == nil {
 		return false
@@ -101,6 +102,9 @@ func (c *Core) checkProposal(proposal *Proposal, arrivalTime receipt.Timestamp, 
 	}
 	if peerLock := c.start.adoption.lock; peerLock.outranks(lock) {
 		return fmt.Errorf("a peer has a lock at height %d, but the proposal's reports lack it", peerLock.Height)
+	}
+	if block.Height < c.CertifiedHeight() || block.Height == c.CertifiedHeight() && block.Hash() != c.highest.Header.InputsDigest {
+		return fmt.Errorf("the proposal at height %d lacks the certified block at height %d", block.Height, c.CertifiedHeight())
 	}
 	if lock != nil {
 		// The lock has prepares of honest replicas, which checked the chain. Its times may be outside

@@ -10,8 +10,8 @@ import (
 func TestClockOffsetAndDriftAreNoProposalDelay(t *testing.T) {
 	core, now := new(Core), receipt.Timestamp(1e15)
 	measureExcess := func(age time.Duration) time.Duration {
-		core.timers.lastCommit, core.timers.elapsed, now = core.timers.elapsed, core.timers.elapsed+time.Second, now.Add(time.Second)
-		return core.measureProposalExcess(&Block{Time: now.Add(-age)}, now)
+		core.timers.commitTimes[0], core.timers.elapsed, now = core.timers.elapsed, core.timers.elapsed+time.Second, now.Add(time.Second)
+		return core.measureProposalExcess(&Proposal{Block: &Block{Time: now.Add(-age)}}, now)
 	}
 	age := 2 * time.Second
 	for range 2000 {

@@ -67,7 +67,7 @@ func (c *Core) maybePropose(hasInput bool) {
 		return
 	}
 	nonces := c.listPendingNonces()
-	if !hasInput && len(nonces) == 0 && !c.needsAnnouncement() {
+	if !hasInput && len(nonces) == 0 && !c.needsAnnouncement() || c.getProposalHeight() <= c.CertifiedHeight() {
 		return
 	}
 	block := &Block{Height: c.getProposalHeight(), Nonces: nonces}

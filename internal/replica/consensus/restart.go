@@ -21,6 +21,8 @@ type startState struct {
 	challenge  uint64
 	responders proof.SignerSet
 	isFinished bool
+	// certifiedHeight is as of the end of the start. Reads wait for its commit.
+	certifiedHeight uint64
 	join       joinState
 	adoption   adoptionState
 	// diskErr is why the disk may lack signatures, until the replica has recovered.
@@ -58,8 +60,8 @@ func (c *Core) isPrepareLimited() bool {
 }
 
 func (c *Core) maybeFinishStart() {
-	if c.start.responders.Len() >= proof.QuorumSize-1 && !c.isBehind() && !c.IsAdoptionPending() {
-		c.start.isFinished = true
+	if !c.start.isFinished && c.start.responders.Len() >= proof.QuorumSize-1 && !c.isBehind() && !c.IsAdoptionPending() {
+		c.start.isFinished, c.start.certifiedHeight = true, c.CertifiedHeight()
 	}
 }
 
@@ -98,6 +100,7 @@ func (c *Core) beginRecovery() {
 func (c *Core) finishRecovery() {
 	c.counters.RecoveriesCompleted++
 	c.state.Recovering, c.start.diskErr, c.start.adoption = false, nil, adoptionState{}
+	c.start.prepareLimit = 0 // No forgotten prepare is for a descendant of the block with the nonce.
 	c.markJoined()
 	// A replica signs only after it has joined, so the certificate restores the join records that
 	// the disk lost. Its signers are the three peers, unless a second process has used this

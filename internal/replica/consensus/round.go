@@ -146,7 +146,7 @@ func (c *Core) maybeAcceptLocks() {
 	for offset := range min(len(c.buffer.slots), MaxWindowBlocks) {
 		held := &c.buffer.slots[offset].received[c.Leader()]
 		lock := held.lock
-		if lock == nil || lock.View() != c.state.View || lock.Height <= max(c.getLockedHeight(), c.CertifiedHeight()) {
+		if lock == nil || lock.View() != c.state.View || lock.Height <= c.getLockedHeight() || c.isBehind() && lock.Height <= c.CertifiedHeight() {
 			continue
 		}
 		if chain, _ := c.findChain(lock.Height, lock.BlockHash); chain != nil {

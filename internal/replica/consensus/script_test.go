@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/datadriven"
+
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 // TestScripts runs testdata/scripts. The input of a "run" directive is one
@@ -193,10 +195,12 @@ func (s *script) runNodeCommand(name string, n *node, a arguments) {
 		s.printLine("%d needs a snapshot: %t", n.index, n.core.NeedsSnapshot())
 	case "install-snapshot":
 		source := s.nodes[a.getNumber("from")]
+		n.core.RevertExecution()
 		state := n.log.State()
 		n.log.records = slices.DeleteFunc(slices.Clone(source.log.records), func(r logRecord) bool { return r.state != nil })
 		n.log.AppendState(state)
 		n.application.payloads = slices.Clone(source.application.payloads)
+		n.application.headers = []proof.Header{source.core.committed.Header}
 		n.core.InstallSnapshot(n.readClock(), *source.core.committed)
 	case "corrupt-state":
 		n.application.isCorrupt = true
@@ -232,7 +236,7 @@ func (s *script) forgeProposal(liar *node, a arguments) {
 			continue
 		}
 		core, view := receiver.core, a.getNumber("view")
-		block := &Block{Height: core.getNextHeight(), Parent: core.committedHash, Time: liar.readClock().Wall, Payload: []byte(a.getText("input"))}
+		block := &Block{Height: core.getNextHeight(), Parent: core.getCommittedBlockHash(), Time: liar.readClock().Wall, Payload: []byte(a.getText("input"))}
 		signed := newReplicaSigner(liar.index).Sign(core.domain.ReportDigest(view, core.CommittedHeight(), nil))
 		proposal := &Proposal{View: view, Parent: core.committed, Block: block, Reports: []SignedReport{{Signer: liar.index, Signature: signed}}}
 		for _, signer := range a.getValues("reports") {
@@ -293,7 +297,11 @@ func (n *node) describe() string {
 	}
 	text := fmt.Sprintf("view=%d blocks=%q", n.core.View(), n.application.payloads)
 	if n.core.lock != nil {
-		text += fmt.Sprintf(" lock=%q@%d", n.core.lockedBlock.Payload, n.core.lock.View())
+		var payloads []string
+		for _, block := range n.core.lockedBlocks {
+			payloads = append(payloads, strconv.Quote(string(block.Payload)))
+		}
+		text += fmt.Sprintf(" lock=%s@%d", strings.Join(payloads, ","), n.core.lock.View())
 	}
 	if n.core.hasTimedOut() {
 		text += " timed-out"

@@ -80,8 +80,8 @@ func TestViewChangeDropsThePrepareOfARunningCheck(t *testing.T) {
 	follower.endTaskOf(eventloop.CheckStage)
 	follower.core.enterView(2)
 	follower.endTaskOf(eventloop.CheckStage)
-	if follower.core.hasPrepared() || follower.application.isOpen {
-		t.Errorf("hasPrepared is %t and isOpen is %t in view %d, expected neither", follower.core.hasPrepared(), follower.application.isOpen, follower.core.View())
+	if height, count := follower.core.round.preparedHeight, follower.application.countUncommittedBlocks(); height != 0 || count != 0 {
+		t.Errorf("preparedHeight is %d with %d executed blocks in view %d, expected 0 and 0", height, count, follower.core.View())
 	}
 	c.runFor(5*time.Second, deliverAll)
 }

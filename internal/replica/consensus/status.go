@@ -36,7 +36,7 @@ func (c *Core) handleStatus(from uint8, status *Status) {
 	sender := &c.peers[from]
 	sender.requestedView, sender.isRecovering = max(sender.requestedView, status.RequestedView), status.Recovering
 	c.observeCertificate(status.Highest)
-	if !c.isBehind() {
+	if !c.hasLaterCertificate() {
 		c.fetch.failed &^= 1 << from
 	}
 	sender.transfer.recordResponse(status.Response, c.timers.elapsed)
@@ -53,7 +53,7 @@ func (c *Core) handleStatus(from uint8, status *Status) {
 		}
 		c.sendMessage(from, reply)
 	}
-	if status.CommittedHeight > c.CommittedHeight() && !c.isBehind() {
+	if status.CommittedHeight > c.CommittedHeight() && !c.hasLaterCertificate() {
 		// Its certificate did not verify, perhaps because the blocks in between change the keys.
 		c.requestBlocks(from, c.getNextHeight())
 	}
@@ -86,7 +86,7 @@ func (c *Core) CheckReady() error {
 		return fmt.Errorf("%w: checking the adopted data directory: %s", ErrNotReady, c.describeAdoption())
 	case c.IsRecovering():
 		return fmt.Errorf("%w: %s", ErrNotReady, c.describeRecovery())
-	case c.CertifiedHeight() > c.CommittedHeight()+maxReadyLag || c.isBehind() && !c.start.isFinished:
+	case c.CertifiedHeight() > c.CommittedHeight()+maxReadyLag || c.hasLaterCertificate() && !c.start.isFinished || c.CommittedHeight() < c.start.certifiedHeight:
 		return fmt.Errorf("%w: catching up, at height %d of %d", ErrNotReady, c.CommittedHeight(), c.CertifiedHeight())
 	case c.state.Unused:
 		return fmt.Errorf("%w: starting: %s", ErrNotReady, c.describeJoin())

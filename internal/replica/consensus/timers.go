@@ -197,7 +197,7 @@ func (c *Core) scheduleTimer() {
 	if t.isWaiting && !c.hasTimedOut() {
 		t.next = min(t.next, c.getConfirmationTime(c.getProgressDeadline()), c.getCensorshipDeadline())
 	}
-	if c.isBehind() && (c.fetch.retryAt > 0 || !c.HasBusyStage()) {
+	if c.hasLaterCertificate() && (c.fetch.retryAt > 0 || !c.HasBusyStage()) {
 		t.next = min(t.next, c.fetch.retryAt)
 	}
 }
