@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
@@ -28,6 +29,16 @@ func (a application) RunInBackground(work, done func()) { a.loop.RunInBackground
 
 func (a application) BuildPayload(receipt.Timestamp) (payload []byte, decoded any) {
 	return a.buildPayload()
+}
+
+func (a application) DiscardProposals() {
+	a.pool.ClearProposed()
+	a.endpoint.ClearProposed()
+	a.pacer.ClearProposed()
+}
+
+func (a application) IsBarrier(block *consensus.Block) bool {
+	return blockdata.IsBarrier(block.Payload)
 }
 
 func (a application) CheckBlock(block *consensus.Block) error {

@@ -28,13 +28,21 @@ func (r *Replica) NextProposalTime() clock.Instant {
 	return r.pacer.NextProposalTime()
 }
 
+// needsProposal reports whether the leader has work that none of its uncommitted blocks does. They may run the ledger's timers.
+func (r *Replica) needsProposal() bool {
+	if r.core.HasProposal() {
+		return r.pool.QueuedCount() > 0 || r.endpoint.HasUnproposedDelivery()
+	}
+	return r.getOldestPendingTime() != clock.Never
+}
+
 // maybePropose proposes a block if one is due, and returns when to check again.
 func (r *Replica) maybePropose() clock.Instant {
 	next := clock.Never
 	if r.ledgerTimer > r.loop.WallTime() {
 		next = r.loop.Reading().ToInstant(r.ledgerTimer)
 	}
-	if !r.core.CanPropose() || (r.pool.ArrivalCount() == 0 && r.getOldestPendingTime() == clock.Never) {
+	if !r.core.CanPropose() || (r.pool.ArrivalCount() == 0 && !r.needsProposal()) {
 		return next
 	}
 	proposalTime := r.pacer.NextProposalTime()
@@ -49,7 +57,7 @@ func (r *Replica) maybePropose() clock.Instant {
 	if !isLate && r.pool.IsVerifyingArrivalBefore(proposalTime) {
 		return next // That request would otherwise wait for a whole interval.
 	}
-	if r.getOldestPendingTime() != clock.Never {
+	if r.needsProposal() {
 		r.core.Propose(r.loop.Reading())
 	}
 	return next
@@ -65,6 +73,7 @@ func (r *Replica) buildPayload() ([]byte, *execution.Inputs) {
 	requests, requestBytes := r.pool.SelectRequests(maxBytes)
 	deliveries := r.endpoint.SelectDeliveries(min(maxBytes-requestBytes, blockdata.MaxDeliveryBytes))
 	inputs.Requests, inputs.Deliveries = requests, r.backpressure.LimitDeliveries(r.endpoint, deliveries)
+	r.endpoint.MarkProposed(inputs.Deliveries)
 	payload := inputs.EncodePayload()
 	isFull := len(requests) < r.pool.SelectableCount() || len(payload) > min(blockdata.MaxDeliveryBytes*7/8, maxBytes/2) || r.ledgerTimer <= r.engine.CommittedTime()
 	r.pacer.RecordProposal(r.loop.Now(), len(payload), isFull)

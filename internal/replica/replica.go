@@ -219,7 +219,6 @@ func (r *Replica) followView() {
 	if view != r.view {
 		r.view, r.usedReserveBytes = view, 0
 		r.loop.Logger().Info("entered a view", "view", view, "leader", r.core.Leader(), "height", r.engine.CommittedHeight())
-		r.pool.ClearProposed()
 		r.pool.ReverifyProofs()
 		r.pool.RestartForwards()
 		r.sessions.NotifySessions()
@@ -255,7 +254,7 @@ func (r *Replica) advanceStorage() clock.Instant {
 		r.loop.RunWithoutTables(work, func() {})
 	}
 	if r.loop.Now() >= r.idleSyncAt {
-		if r.core.HasBusyStage() {
+		if r.core.IsLogBusy() {
 			return clock.Never // The end of its task causes the next Advance.
 		}
 		r.idleSyncAt = clock.Never

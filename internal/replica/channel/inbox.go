@@ -51,6 +51,8 @@ type queue struct {
 	// directSenders sent batches to this follower. It acknowledges them itself,
 	// since the leader may be the reason for their retransmission.
 	directSenders proof.SignerSet
+	// proposed has the positions after this leader's proposals, or is zero.
+	proposed peerState
 }
 
 // measureDelivery returns the memory of a decoded delivery. An empty message takes one byte to encode.

@@ -12,8 +12,8 @@ import (
 // MaxBlockDeliveries bounds the result of SelectDeliveries.
 const MaxBlockDeliveries = 1024
 
-// SelectDeliveries returns verified deliveries for the block after the last
-// committed one, in the order to apply them. They stay queued until a commit
+// SelectDeliveries returns verified deliveries for the block after the last committed
+// or proposed one, in the order to apply them. They stay queued until a commit
 // makes them obsolete. Their size exceeds maxBytes only if there is just one.
 func (e *Endpoint) SelectDeliveries(maxBytes int) []*proof.Delivery {
 	e.finishVerification()
@@ -34,6 +34,43 @@ func (e *Endpoint) SelectDeliveries(maxBytes int) []*proof.Delivery {
 		deliveries[index] = selected.Delivery
 	}
 	return deliveries
+}
+
+// MarkProposed makes SelectDeliveries continue after deliveries, which are a part of its last result.
+func (e *Endpoint) MarkProposed(deliveries []*proof.Delivery) {
+	for _, delivery := range deliveries {
+		peer := e.getProposedPeer(delivery.Sender())
+		peer.advancePositions(delivery)
+		e.queues[delivery.Sender()].proposed = peer
+	}
+}
+
+// ClearProposed undoes MarkProposed for the deliveries that are not committed.
+func (e *Endpoint) ClearProposed() {
+	for index := range e.queues {
+		e.queues[index].proposed = peerState{}
+	}
+}
+
+// HasUnproposedDelivery reports whether SelectDeliveries may return any.
+func (e *Endpoint) HasUnproposedDelivery() bool {
+	for index := range e.queues {
+		if entries := e.queues[index].entries; len(entries) > 0 {
+			c := cursor{peer: e.getProposedPeer(label.LedgerID(index)), entries: entries}
+			if c.findNext(); c.current != nil {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// getProposedPeer returns the committed state of a peer that has a queue, with the positions after the proposals.
+func (e *Endpoint) getProposedPeer(id label.LedgerID) peerState {
+	peer, proposed := *e.getPeer(id), &e.queues[id].proposed
+	peer.receivedCount, peer.linkedHeight = max(peer.receivedCount, proposed.receivedCount), max(peer.linkedHeight, proposed.linkedHeight)
+	peer.acknowledgedCount, peer.view = max(peer.acknowledgedCount, proposed.acknowledgedCount), max(peer.view, proposed.view)
+	return peer
 }
 
 // cursor iterates over one queue as a block would apply it.
@@ -67,7 +104,7 @@ func (e *Endpoint) selectEntries(maxBytes int) (selected []*entry) {
 	e.cursors = e.cursors[:0]
 	for index := range e.queues {
 		if entries := e.queues[index].entries; len(entries) > 0 {
-			e.cursors = append(e.cursors, cursor{peer: *e.getPeer(label.LedgerID(index)), entries: entries})
+			e.cursors = append(e.cursors, cursor{peer: e.getProposedPeer(label.LedgerID(index)), entries: entries})
 		}
 	}
 	defer clear(e.cursors)

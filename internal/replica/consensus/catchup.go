@@ -58,12 +58,11 @@ func (c *Core) InstallSnapshot(now clock.Reading, certified proof.CertifiedHeade
 	if c.hasForgottenVote(&certified) {
 		c.beginRecovery()
 	}
-	c.buffer, c.fetch, c.executed = blockBuffer{}, fetchState{}, nil
-	c.dropLock()
-	c.truncateSlots(0)
+	c.buffer, c.fetch = blockBuffer{}, fetchState{}
+	c.lockedBlocks = c.lockedBlocks[min(certified.Header.Height-c.CommittedHeight(), uint64(len(c.lockedBlocks))):]
 	c.setCommitted(&certified)
-	c.syncedHeight = c.CommittedHeight()
-	c.advanceMark()
+	c.restoreLockedChain()
+	c.syncLog()
 	c.updateKeys()
 	// Recovery ends when the replica commits a block with its nonce. That block may be inside the
 	// snapshot, where the replica would never see it, so it needs a new nonce.

@@ -23,8 +23,8 @@ type startState struct {
 	isFinished bool
 	// certifiedHeight is as of the end of the start. Reads wait for its commit.
 	certifiedHeight uint64
-	join       joinState
-	adoption   adoptionState
+	join            joinState
+	adoption        adoptionState
 	// diskErr is why the disk may lack signatures, until the replica has recovered.
 	diskErr error
 	// In view, the replica may have lost prepares at heights up to prepareLimit. A prepare of

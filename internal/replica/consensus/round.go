@@ -65,6 +65,15 @@ func (c *Core) getLockedHeight() uint64 {
 func (c *Core) startRound() {
 	c.truncateSlots(0)
 	c.round = round{}
+	c.restoreLockedChain()
+}
+
+// restoreLockedChain reduces the round's chain to its locked blocks. It drops a lock whose chain a snapshot has replaced.
+func (c *Core) restoreLockedChain() {
+	if len(c.lockedBlocks) == 0 || !c.followsCommitted(c.lockedBlocks[0]) {
+		c.dropLock()
+	}
+	c.truncateSlots(0)
 	if c.getLockedHeight() > c.CommittedHeight() {
 		c.adoptChain(c.lockedBlocks)
 	}

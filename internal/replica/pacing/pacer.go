@@ -56,8 +56,9 @@ type Config struct {
 type Pacer struct {
 	config         Config
 	nextProposalAt clock.Instant
-	// proposedAt is the time of this replica's uncommitted proposal, or 0.
-	proposedAt clock.Instant
+	// proposalTimes are those of this replica's uncommitted proposals. The next may join them at nextPipelinedAt.
+	proposalTimes   []clock.Instant
+	nextPipelinedAt clock.Instant
 	// commitDuration is a moving average of the time from proposal to commit. overhead excludes the payload's part.
 	commitDuration, overhead time.Duration
 	// payloadBytes is a moving average too.
@@ -67,8 +68,17 @@ type Pacer struct {
 // NewPacer returns a Pacer with a full bucket.
 func NewPacer(config Config) *Pacer { return &Pacer{config: config} }
 
-// NextProposalTime returns when the bucket next has a token.
-func (p *Pacer) NextProposalTime() clock.Instant { return p.nextProposalAt }
+// NextProposalTime returns when the bucket next has a token. Only a full block is followed by another within
+// BlockInterval before it commits, so that several blocks in progress do not make a quiet ledger's blocks smaller.
+func (p *Pacer) NextProposalTime() clock.Instant {
+	if len(p.proposalTimes) > 0 {
+		return max(p.nextProposalAt, p.nextPipelinedAt)
+	}
+	return p.nextProposalAt
+}
+
+// ClearProposed forgets the uncommitted proposals.
+func (p *Pacer) ClearProposed() { p.proposalTimes = nil }
 
 func (p *Pacer) getIdleRatio() float64 {
 	if p.config.GetIdleCPURatio == nil {
@@ -99,10 +109,11 @@ func interpolateInterval(first, last time.Duration, idleRatio, firstRatio, lastR
 
 // RecordProposal takes a token. A full block takes none: waiting cannot make it larger.
 func (p *Pacer) RecordProposal(now clock.Instant, payloadBytes int, isFull bool) {
-	p.proposedAt = now
+	p.proposalTimes, p.nextPipelinedAt = append(p.proposalTimes, now), now
 	if isFull {
 		return
 	}
+	p.nextPipelinedAt = now.Add(p.config.BlockInterval)
 	chargedBytes := min(max(payloadBytes, tokenPayloadBytes/minTokenDivisor), tokenPayloadBytes)
 	interval := p.computeInterval()
 	cost := interpolateInterval(interval*time.Duration(chargedBytes)/tokenPayloadBytes, interval, cmp.Or(p.getIdleRatio(), 1), unskewedIdleRatio, skewedIdleRatio)
@@ -111,12 +122,12 @@ func (p *Pacer) RecordProposal(now clock.Instant, payloadBytes int, isFull bool)
 
 // RecordCommit measures the overhead of a block, if this replica has proposed it.
 func (p *Pacer) RecordCommit(now clock.Instant, payloadBytes int) {
-	if p.proposedAt != 0 {
-		duration := min(now.Sub(p.proposedAt), time.Second)
+	if len(p.proposalTimes) > 0 {
+		duration := min(now.Sub(p.proposalTimes[0]), time.Second)
 		overhead := duration * overheadPayloadBytes / time.Duration(overheadPayloadBytes+payloadBytes)
 		p.overhead += (overhead - p.overhead) / 8
 		p.commitDuration += (duration - p.commitDuration) / 8
 		p.payloadBytes += (payloadBytes - p.payloadBytes) / 8
-		p.proposedAt = 0
+		p.proposalTimes = p.proposalTimes[1:]
 	}
 }

@@ -72,6 +72,11 @@ func (s trackedStore) AppendBlock(height uint64, block, lock []byte) {
 	s.slot.updateTracker(func(t *blockTracker) { t.appendedHeight = height })
 }
 
+func (s trackedStore) AppendLockedBlocks(firstHeight uint64, blocks [][]byte, lock []byte) {
+	s.Store.AppendLockedBlocks(firstHeight, blocks, lock)
+	s.slot.updateTracker(func(t *blockTracker) { t.appendedHeight = firstHeight + uint64(len(blocks)) - 1 })
+}
+
 func (s trackedStore) Sync() error {
 	if err := s.Store.Sync(); err != nil {
 		return err
