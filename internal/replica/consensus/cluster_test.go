@@ -61,7 +61,6 @@ func newReplicaSigner(index uint8) symbolic.Signer { return symbolic.NewSigner(f
 func newCluster(t testing.TB) *cluster { return newClusterWithOptions(t, Options{}) }
 
 func newClusterWithOptions(t testing.TB, options Options) *cluster {
-	options.WindowBlocks = MaxWindowBlocks
 	c := &cluster{
 		t: t, options: options, now: clock.Reading{Wall: testStartTime, Monotonic: clock.Start},
 		headers: map[uint64]proof.Header{}, signatures: map[signaturePosition][64]byte{},

@@ -129,7 +129,7 @@ func (o Options) withDefaults() Options {
 		ClockTolerance:    cmp.Or(o.ClockTolerance, 5*time.Second),
 		LargeBlockBytes:   cmp.Or(o.LargeBlockBytes, 256<<10),
 		PartialCheckBytes: cmp.Or(o.PartialCheckBytes, 4<<10),
-		WindowBlocks:      cmp.Or(o.WindowBlocks, 1),
+		WindowBlocks:      cmp.Or(o.WindowBlocks, MaxWindowBlocks),
 	}
 }
 
