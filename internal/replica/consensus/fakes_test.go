@@ -228,7 +228,7 @@ func (a *listApplication) RevertBlock() { a.headers = a.headers[:len(a.headers)-
 
 func (a *listApplication) CommitBlock(block *Block, certified *proof.CertifiedHeader) Progress {
 	a.headers = a.headers[1:]
-	if a.headers[0] != certified.Header {
+	if a.headers[0].InputsDigest != certified.Header.InputsDigest {
 		panic("CommitBlock got a block that is not the oldest executed one")
 	}
 	a.log.records = append(a.log.records, logRecord{height: block.Height, certified: certified.AppendTo(nil)})

@@ -68,9 +68,7 @@ func (c *Core) prepareSync(state []byte) (work, adoptResult func()) {
 	batch := logBatch{state: state, mark: c.buildMark()}
 	if lock != c.syncedLock {
 		batch.firstHeight, batch.lock = max(c.loggedHeight, committedHeight)+1, lock.AppendTo(nil)
-		for _, block := range c.lockedBlocks[c.getOffset(batch.firstHeight):] {
-			batch.blocks = append(batch.blocks, block.Encoded())
-		}
+		batch.blocks = encodeBlocks(c.lockedBlocks[c.getOffset(batch.firstHeight):])
 	}
 	c.unsyncedBytes = 0
 	var err error
@@ -84,6 +82,13 @@ func (c *Core) prepareSync(state []byte) (work, adoptResult func()) {
 			c.syncedLock, c.loggedHeight = lock, lock.Height
 		}
 	}
+}
+
+func encodeBlocks(blocks []*Block) (encoded [][]byte) {
+	for _, block := range blocks {
+		encoded = append(encoded, block.Encoded())
+	}
+	return encoded
 }
 
 // maybeSyncLog starts one sync for all blocks that a new lock has added, which also covers

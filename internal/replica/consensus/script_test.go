@@ -79,12 +79,30 @@ func (a arguments) getDuration(key string) time.Duration {
 	return duration
 }
 
-// matches applies the optional arguments from, to and kind.
+// matches applies the optional arguments from, to, kind and height.
 func (a arguments) matches(sent envelope) bool {
 	allows := func(key string, value any) bool {
 		return a.getValues(key) == nil || slices.Contains(a.getValues(key), fmt.Sprint(value))
 	}
-	return allows("from", sent.from.index) && allows("to", sent.to.index) && allows("kind", getKindName(sent.message))
+	return allows("from", sent.from.index) && allows("to", sent.to.index) && allows("kind", getKindName(sent.message)) &&
+		allows("height", getMessageHeight(sent.message))
+}
+
+// getMessageHeight returns 0 for a message that is not about one block.
+func getMessageHeight(message Message) uint64 {
+	switch message := message.(type) {
+	case *Proposal:
+		return message.Block.Height
+	case *Prepare:
+		return message.Height
+	case *Lock:
+		return message.Height
+	case *Vote:
+		return message.Height
+	case *Commit:
+		return message.Header.Height
+	}
+	return 0
 }
 
 func getKindName(message Message) string {
@@ -197,7 +215,11 @@ func (s *script) runNodeCommand(name string, n *node, a arguments) {
 		source := s.nodes[a.getNumber("from")]
 		n.core.RevertExecution()
 		state := n.log.State()
+		disk, _ := ReadDisk(n.log, source.core.CommittedHeight())
 		n.log.records = slices.DeleteFunc(slices.Clone(source.log.records), func(r logRecord) bool { return r.state != nil })
+		if disk.Lock != nil {
+			n.log.AppendLockedBlocks(disk.CommittedHeight+1, encodeBlocks(disk.LockedBlocks), disk.Lock.AppendTo(nil))
+		}
 		n.log.AppendState(state)
 		n.application.payloads = slices.Clone(source.application.payloads)
 		n.application.headers = []proof.Header{source.core.committed.Header}
@@ -226,7 +248,8 @@ func (s *script) runNodeCommand(name string, n *node, a arguments) {
 	}
 }
 
-// forgeProposal makes liar propose any block at the receivers' next height. It
+// forgeProposal makes liar propose any block at the receivers' next height or, with "extend",
+// after their last block. With "repeat", it is the earlier proposal that has the input. It
 // attaches its own report without a lock, and the first report of that view of
 // each replica in the argument "reports".
 func (s *script) forgeProposal(liar *node, a arguments) {
@@ -237,6 +260,15 @@ func (s *script) forgeProposal(liar *node, a arguments) {
 		}
 		core, view := receiver.core, a.getNumber("view")
 		block := &Block{Height: core.getNextHeight(), Parent: core.getCommittedBlockHash(), Time: liar.readClock().Wall, Payload: []byte(a.getText("input"))}
+		if a.getText("extend") != "" {
+			block.Height = core.getProposalHeight()
+			block.Parent, _ = core.getChainEnd()
+		}
+		for _, sent := range s.sent {
+			if earlier, isProposal := sent.message.(*Proposal); isProposal && string(earlier.Block.Payload) == a.getText("repeat") && len(earlier.Block.Payload) > 0 {
+				block = earlier.Block
+			}
+		}
 		signed := newReplicaSigner(liar.index).Sign(core.domain.ReportDigest(view, core.CommittedHeight(), nil))
 		proposal := &Proposal{View: view, Parent: core.committed, Block: block, Reports: []SignedReport{{Signer: liar.index, Signature: signed}}}
 		for _, signer := range a.getValues("reports") {

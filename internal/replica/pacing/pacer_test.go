@@ -46,6 +46,7 @@ func TestSmallBlocksTakeAWholeTokenOnABusyMachine(t *testing.T) {
 	for idleRatio, expectedMilliseconds := range map[float64]int64{unskewedIdleRatio: 6, skewedIdleRatio: 70} {
 		p := NewPacer(Config{BlockInterval: 50 * time.Millisecond, MaxBlockInterval: 250 * time.Millisecond, GetIdleCPURatio: func() float64 { return idleRatio }})
 		p.RecordProposal(0, 100, false)
+		p.RecordCommit(0, 100)
 		if actual := p.NextProposalTime().Sub(0).Round(time.Millisecond).Milliseconds(); actual != expectedMilliseconds {
 			t.Errorf("with idle ratio %v, the next block is due after %d ms, expected %d", idleRatio, actual, expectedMilliseconds)
 		}

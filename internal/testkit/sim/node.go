@@ -89,8 +89,8 @@ type process struct {
 func (s *Simulation) createNode(id proof.ReplicaID) *Node {
 	node := &Node{
 		ID: id, Disk: memfs.New(s.Random.Uint64()), Signer: symbolic.NewSigner(fmt.Sprint("replica ", id)),
-		Behavior: s.options.Liars[id], SyncDuration: s.DrawDuration(100*time.Microsecond, 2*time.Millisecond),
-		simulation: s, markDisk: memfs.New(s.options.Seed + uint64(len(s.Nodes))), linkLatency: s.DrawDuration(50*time.Microsecond, 3*time.Millisecond),
+		Behavior: s.options.Liars[id], SyncDuration: s.DrawDuration(100*time.Microsecond, s.options.MaxSyncDuration),
+		simulation: s, markDisk: memfs.New(s.options.Seed + uint64(len(s.Nodes))), linkLatency: s.DrawDuration(50*time.Microsecond, s.options.MaxLinkLatency),
 	}
 	if err := storage.Create(node.Disk, s.options.Storage, replica.GenesisState()); err != nil {
 		s.Failf("create replica %s: %v", node, err)

@@ -111,6 +111,11 @@ func drawOptions(seed uint64) Options {
 	if seed >= FirstPartialCheckSeed && (seed < FirstLargeBlockSeed || seed%2 == 0) {
 		options.Replica.Consensus.PartialCheckBytes = 1
 	}
+	if seed >= FirstWindowSeed {
+		options.Replica.Consensus.LargeBlockBytes = []int{1, 1 << 10, 0}[seed%3]
+		options.Replica.BlockInterval, options.Replica.MaxBlockInterval = time.Millisecond, time.Millisecond
+		options.MaxLinkLatency, options.MaxSyncDuration = 25*time.Millisecond, 80*time.Millisecond
+	}
 	options.LedgerCount = drawElement(random, 3, 3, 3, 4)
 	if random.IntN(4) > 0 {
 		options = options.WithFrequentSnapshots()
@@ -172,3 +177,7 @@ const FirstPartialCheckSeed = 500_000_000
 
 // FirstLargeBlockSeed starts the seeds in which replicas run even small blocks in stages. The even ones check them in parts too.
 const FirstLargeBlockSeed = 1_000_000_000
+
+// FirstWindowSeed starts the seeds in which leaders do not pace their blocks, and links and disks are slow enough
+// to keep several in progress. Two thirds of them use stages, and the even ones partial checks.
+const FirstWindowSeed = 2_000_000_000

@@ -16,6 +16,7 @@ var (
 	seedCount             = flag.Uint64("seeds", 60, "number of seeds of TestSeeds")
 	slowLinkSeedCount     = flag.Uint64("slow-link-seeds", 10, "number of seeds of TestSlowLinkSeeds")
 	largeBlockSeedCount   = flag.Uint64("large-block-seeds", 20, "number of seeds of TestLargeBlockSeeds, and twice that of TestDishonestLargeBlockSeeds")
+	windowSeedCount       = flag.Uint64("window-seeds", 24, "number of seeds of TestWindowSeeds, and twice that of TestDishonestWindowSeeds")
 	partialCheckSeedCount = flag.Uint64("partial-check-seeds", 12, "number of honest and of dishonest seeds of TestPartialCheckSeeds")
 	maxFailureCount       = flag.Int("max-failures", 1, "number of failed seeds after which TestSeeds stops")
 	printsTrace           = flag.Bool("print-trace", false, "run only the first seed, and print its trace")
@@ -42,6 +43,20 @@ func TestDishonestLargeBlockSeeds(t *testing.T) {
 	runAndReportSeeds(t, func(seed uint64, trace io.Writer) (Coverage, error) {
 		return RunDishonestSeed(FirstLargeBlockSeed+seed, trace)
 	}, *largeBlockSeedCount/2)
+}
+
+func TestWindowSeeds(t *testing.T) { testWindowSeeds(t, RunSeed, *windowSeedCount) }
+
+func TestDishonestWindowSeeds(t *testing.T) { testWindowSeeds(t, RunDishonestSeed, *windowSeedCount/2) }
+
+// testWindowSeeds also requires that the seeds have several blocks in progress.
+func testWindowSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Coverage, error), count uint64) {
+	summary := runAndReportSeeds(t, func(seed uint64, trace io.Writer) (Coverage, error) { return runSeed(FirstWindowSeed+seed, trace) }, count)
+	for _, name := range []string{"BlocksPipelined", "BlocksExecutedAhead", "DeepLocks", "ChainsReproposed"} {
+		if summary.PassedCount >= 12 && summary.Coverage["consensus."+name] == 0 {
+			t.Errorf("%s is 0 in %d seeds, expected at least 1", name, summary.PassedCount)
+		}
+	}
 }
 
 func TestPartialCheckSeeds(t *testing.T) {
@@ -85,7 +100,7 @@ func testSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Coverage, error), 
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
-	for _, seed := range []uint64{0, 1, 2, 3, FirstLargeBlockSeed, FirstLargeBlockSeed + 1} {
+	for _, seed := range []uint64{0, 1, 2, 3, FirstLargeBlockSeed, FirstLargeBlockSeed + 1, FirstWindowSeed} {
 		var traces [2]bytes.Buffer
 		for index := range traces {
 			if _, err := RunSeed(seed, &traces[index]); err != nil {

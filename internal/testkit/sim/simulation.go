@@ -43,6 +43,8 @@ type Options struct {
 	Liars   map[proof.ReplicaID]byzantine.Behavior
 	Replica replica.Options
 	Storage storage.Options
+	// MaxLinkLatency and MaxSyncDuration bound the values that each node draws. A packet takes the latencies of both its nodes.
+	MaxLinkLatency, MaxSyncDuration time.Duration
 	// ConfigureReplica, unless nil, may change config at each start, and returns the host to use.
 	ConfigureReplica func(node *Node, config *replica.Config, host replica.Host) replica.Host
 	// Trace, unless nil, receives faults, commits, outcomes and the replicas' logs.
@@ -52,7 +54,10 @@ type Options struct {
 // DefaultOptions returns three ledgers with production timing and small segments.
 func DefaultOptions(seed uint64) Options {
 	storageOptions := storage.Options{SegmentBytes: 32 << 10, AbsenceHorizon: transition.DecisionHorizon}
-	return Options{Seed: seed, LedgerCount: 3, Replica: replica.DefaultOptions(), Storage: storageOptions}
+	return Options{
+		Seed: seed, LedgerCount: 3, Replica: replica.DefaultOptions(), Storage: storageOptions,
+		MaxLinkLatency: 3 * time.Millisecond, MaxSyncDuration: 2 * time.Millisecond,
+	}
 }
 
 // WithFrequentSnapshots returns o with sizes at which a short run takes and transfers snapshots.
