@@ -57,7 +57,8 @@ func (e *Endpoint) HasUnproposedDelivery() bool {
 	for index := range e.queues {
 		if entries := e.queues[index].entries; len(entries) > 0 {
 			c := cursor{peer: e.getProposedPeer(label.LedgerID(index)), entries: entries}
-			if c.findNext(); c.current != nil {
+			c.findNext()
+			if c.current != nil {
 				return true
 			}
 		}

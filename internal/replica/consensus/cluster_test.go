@@ -189,6 +189,9 @@ func (n *node) checkSignature(message Message) {
 	switch message := message.(type) {
 	case *Prepare:
 		signed = message.RoundSignature
+		if height := n.log.getSynced().getCommitted().Header.Height; signed.Height > height+MaxWindowBlocks {
+			n.cluster.t.Fatalf("replica %d prepared height %d with synced height %d, which a restart would forget", n.index, signed.Height, height)
+		}
 	case *Vote:
 		signed = message.RoundSignature
 		n.checkVoteIsDurable(signed)
@@ -206,7 +209,7 @@ func (n *node) checkSignature(message Message) {
 
 // checkVoteIsDurable fails unless the synced log and the mark have the lock of vote.
 func (n *node) checkVoteIsDurable(vote RoundSignature) {
-	synced := &memoryLog{records: n.log.records[:n.log.syncedCount]}
+	synced := n.log.getSynced()
 	disk, err := ReadDisk(synced, synced.getCommitted().Header.Height)
 	mark, _ := ReadMark(&n.marks)
 	if err != nil || disk.Lock == nil || disk.Lock.View() != vote.View || disk.Lock.Height < vote.Height || mark.VotedHeight() < vote.Height || mark.LockRank != vote.View+1 {

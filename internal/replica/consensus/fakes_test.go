@@ -74,6 +74,8 @@ func (l *memoryLog) listBlocks() (blocks []logRecord) {
 	return blocks
 }
 
+func (l *memoryLog) getSynced() *memoryLog { return &memoryLog{records: l.records[:l.syncedCount]} }
+
 // getCommitted returns the zero value at genesis.
 func (l *memoryLog) getCommitted() proof.CertifiedHeader {
 	record, _ := l.findLast(func(r logRecord) bool { return r.certified != nil })

@@ -40,7 +40,8 @@ func (c *Core) maybeAcceptProposal() bool {
 	proposal, block := held.proposal, held.proposal.Block
 	var chain []*Block
 	if lock := findHighestLock(proposal.Reports); needsReports && lock != nil && lock.BlockHash == block.Hash() {
-		if chain, _ = c.findChain(block.Height, block.Hash()); chain == nil {
+		chain, _ = c.findChain(block.Height, block.Hash())
+		if chain == nil {
 			return false // An ancestor may still arrive.
 		}
 	}

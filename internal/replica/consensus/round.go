@@ -16,8 +16,9 @@ type round struct {
 	report *Report
 	// probedAt is when confirmTimeout last synced the disk since the last commit, or 0.
 	probedAt time.Duration
-	// lockDelay is the time from the leader's last locked proposal to its lock.
-	lockDelay time.Duration
+	// lockDelay is the time from the leader's last locked proposal, whose payload has lockedBytes, to its lock.
+	lockDelay   time.Duration
+	lockedBytes int
 }
 
 // slot is the state of one block in a round.
@@ -125,7 +126,8 @@ func (c *Core) maybeBroadcastLocks() {
 			}
 			if prepares, found := c.collectQuorum(s.getPrepares(isPartial)); found {
 				lock := &Lock{Height: s.block.Height, BlockHash: s.block.Hash(), Prepares: prepares, IsPartial: isPartial}
-				s.lockFrame, c.round.lockDelay = c.broadcastMessage(lock), c.timers.elapsed-s.startedAt
+				s.lockFrame = c.broadcastMessage(lock)
+				c.round.lockDelay, c.round.lockedBytes = c.timers.elapsed-s.startedAt, len(s.block.Payload)
 				chain, _ := c.findChain(lock.Height, lock.BlockHash)
 				c.setLock(lock, chain)
 			}

@@ -16,7 +16,7 @@ const (
 	maxWindowBytes = 16 << 20
 
 	// A lock or a certificate waits on its link behind the proposals that were sent before it. So a leader has at most
-	// maxUnlockedBlocks without a lock, and only one block in progress while a lock takes longer than maxLockDelay.
+	// maxUnlockedBlocks without a lock, and only one block in progress while a lock may take longer than maxLockDelay.
 	maxUnlockedBlocks = 2
 	maxLockDelay      = 250 * time.Millisecond
 	// maxUnexecutedBlocks keeps the leader's execute stage busy. More would only queue there, and not in the pool.
@@ -119,6 +119,16 @@ func (c *Core) canExtendChain() bool {
 func (c *Core) isWindowOpen() bool {
 	slots := c.round.slots
 	height := c.getNextHeight() + uint64(len(slots))
-	return len(slots) < c.options.WindowBlocks && c.hasCertificateOfView() && slots[0].isNew && c.round.lockDelay <= maxLockDelay &&
+	return len(slots) < c.options.WindowBlocks && c.hasCertificateOfView() && slots[0].isNew && c.predictLockDelay() <= maxLockDelay &&
 		height <= c.getLockedHeight()+maxUnlockedBlocks && height <= c.getExecutedHeight()+maxUnexecutedBlocks && c.canExtendChain()
+}
+
+// predictLockDelay scales the last lock's delay up to the size of the unlocked blocks, as if bandwidth alone had caused it.
+func (c *Core) predictLockDelay() time.Duration {
+	const fixedBytes = 4 << 10
+	unlockedBytes := 0
+	for _, s := range c.listUnlockedSlots() {
+		unlockedBytes += len(s.block.Payload)
+	}
+	return c.round.lockDelay * time.Duration(max(unlockedBytes, c.round.lockedBytes)+fixedBytes) / time.Duration(c.round.lockedBytes+fixedBytes)
 }
