@@ -13,7 +13,7 @@ import (
 
 // Limits of one block. The leader leaves the rest for the next block.
 const (
-	MaxRequests = 3072
+	MaxRequests = 8192
 	// MaxRequestWeight bounds the sum of WeighRequest, except for a single request.
 	MaxRequestWeight = 4 << 20
 	// MaxDeliveryBytes bounds the deliveries, except for a single one. Followers enforce only MaxPayloadBytes.

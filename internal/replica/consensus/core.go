@@ -219,6 +219,9 @@ func (c *Core) RequestViewChange() {
 func (c *Core) Tick(now clock.Reading) error {
 	c.advanceTime(now)
 	c.pollStages()
+	if block := c.findBlockToExecute(c.getNextHeight() + uint64(len(c.executed))); block != nil && c.isLarge(block) {
+		c.maybeExecuteBlock() // The execute stage must not wait for the commits.
+	}
 	for isChanged := true; isChanged && c.err == nil; {
 		c.commitCertifiedBlocks()
 		c.maybeJoin()
