@@ -23,6 +23,8 @@ type lineage struct {
 	orderInputs assetSets[orderInput]
 	// withoutOpenExport holds the assets of a version that are known to be ACTIVE, settled or returned.
 	withoutOpenExport map[listing.HeldVersion][]*receipt.State
+	// producedHeights has the block of each element of produced. Its Export is not later than the block in maxExportHeights.
+	producedHeights, maxExportHeights map[*receipt.State]uint64
 }
 
 // removeForgedEvents removes the events of forgeries under the ID of the record key at ledger, or of an ancestor. events are in causal order.
@@ -45,6 +47,7 @@ func newLineage(events []Event) (l *lineage, hasForgery bool) {
 		produced: map[listing.HeldVersion][]*receipt.State{}, assets: assetSets[receipt.ID]{},
 		variants: map[receipt.ID][]*receipt.State{}, eventInputs: map[eventInput][]*receipt.State{}, orderInputs: assetSets[orderInput]{},
 		withoutOpenExport: map[listing.HeldVersion][]*receipt.State{},
+		producedHeights:   map[*receipt.State]uint64{}, maxExportHeights: map[*receipt.State]uint64{},
 	}
 	hasForgery = l.indexStates(events)
 	return l, l.indexInputs(events) || hasForgery
@@ -60,7 +63,11 @@ func (l *lineage) selectEvents(state *receipt.State, isActive bool, events []Eve
 	for _, event := range slices.Backward(events) {
 		if slices.ContainsFunc(event.Details.Receipts, func(view message.ReceiptView) bool { return view.State.Version == 0 && l.hasState(&view.State) }) {
 			for _, input := range listing.AppendConsumedVersions(nil, event.Ledger, &event.Details) {
-				l.assets.addAssets(input.ID, l.listCandidates(&event, input))
+				candidates := l.listCandidates(&event, input)
+				if event.Details.Kind == message.EventReclaimed && slices.ContainsFunc(candidates, event.mayConcernState) {
+					candidates = slices.DeleteFunc(slices.Clone(candidates), func(state *receipt.State) bool { return !event.mayConcernState(state) })
+				}
+				l.assets.addAssets(input.ID, candidates)
 			}
 		}
 	}
@@ -85,7 +92,7 @@ func (l *lineage) indexStates(events []Event) (hasForgery bool) {
 		for index := range event.Details.Receipts {
 			if view := &event.Details.Receipts[index]; view.Status.IsLive() {
 				held := listing.HeldVersion{ReceiptVersion: listing.GetVersion(view), Controller: event.Ledger}
-				l.produced[held] = append(l.produced[held], &view.State)
+				l.produced[held], l.producedHeights[&view.State] = append(l.produced[held], &view.State), event.Height
 				known := l.variants[held.ID]
 				if !slices.ContainsFunc(known[:min(len(known), maxFilteredCandidates)], view.State.HasSameAsset) {
 					l.variants[held.ID], hasForgery = append(known, &view.State), hasForgery || len(known) > 0
@@ -117,13 +124,18 @@ func (l *lineage) hasEvent(event *Event) bool {
 	})
 }
 
-// mayConcernState compares the issuers that e names with those of state.
+// mayConcernState compares the issuers and the metal that e names with those of state.
 func (e *Event) mayConcernState(state *receipt.State) bool {
 	switch e.Details.Kind {
 	case message.EventRedeemed:
-		return state.Backing.Issuers() == label.NewSet(e.Ledger)
+		// The event of an earlier release lacks the state.
+		return state.Backing.Issuers() == label.NewSet(e.Ledger) && slices.ContainsFunc(e.Details.Receipts, func(view message.ReceiptView) bool {
+			return len(view.State.Backing) == 0 || view.State.HasSameAsset(state)
+		})
 	case message.EventReclaimed:
-		return state.Backing.Contains(e.Ledger)
+		return state.Backing.Contains(e.Ledger) && slices.ContainsFunc(e.Details.Receipts, func(view message.ReceiptView) bool {
+			return view.State.HasSameAsset(new(state.SelectShare(e.Ledger)))
+		})
 	case message.EventDisputed:
 		return state.Backing.Contains(e.Details.Ledger)
 	default:

@@ -150,5 +150,35 @@ func expectSeparateExports(t *testing.T, destination label.LedgerID) {
 func TestHistorySeparatesLocalExportsWithoutOrderIDs(t *testing.T) { expectSeparateExports(t, 0) }
 
 func TestHistorySeparatesExportsToOneLedgerWithoutOrderIDs(t *testing.T) {
-	knownbug.ExpectFailure(t, `has events \[0 1 2 4\], expected \[0 1 2\]`, func(t *testing.T) { expectSeparateExports(t, 3) })
+	expectSeparateExports(t, 3)
+}
+
+// Both records are live before either export, and one later block has proved both exports.
+func TestHistorySeparatesOverlappingExportsWithoutOrderIDs(t *testing.T) {
+	knownbug.ExpectFailure(t, `has events \[0 2 3 4\], expected \[0 2 4\]`, func(t *testing.T) {
+		events := make([]Event, 6)
+		for index, quantity := range []uint64{25, 2} {
+			inputs := []receipt.State{newAssetState(1, 1, 1, quantity)}
+			export, settlement := &events[2+index], &events[4+index]
+			events[index], *export = newLineageEvent(message.EventSettled, 0, nil, inputs...), newLineageEvent(message.EventExported, 0, inputs)
+			*settlement = newLineageEvent(message.EventSettled, 0, inputs, newAssetState(1, 2, 1, quantity))
+			export.Details.Ledger, settlement.Ledger, settlement.Details.Inputs[0].SourceHeight = 3, 3, 3
+		}
+		expectLineage(t, events, newAssetState(1, 2, 1, 25), 0, 2, 4)
+	})
+}
+
+func TestHistorySeparatesTheRedemptionAndTheReclaimOfAForgeryWithTheSameIssuer(t *testing.T) {
+	genuine, forged := newAssetState(1, 1, 0, 25), newAssetState(1, 1, 0, 2)
+	arrivals := []Event{newLineageEvent(message.EventSettled, 1, nil, forged), newLineageEvent(message.EventSettled, 2, nil, genuine)}
+	redemption := newLineageEvent(message.EventRedeemed, 3, nil, genuine)
+	redemption.Details.Receipts[0].Status = message.StatusRedeemed
+	replacement := newAssetState(2, 0, 0, 25)
+	reclaim := newLineageEvent(message.EventSettled, 3, []receipt.State{genuine}, replacement)
+	reclaim.Details.Kind = message.EventReclaimed
+	for _, last := range []Event{redemption, reclaim} {
+		expectLineage(t, append(arrivals, last), genuine, 1, 2)
+		expectLineage(t, append(arrivals, last), forged, 0)
+	}
+	expectLineage(t, append(arrivals, reclaim), replacement, 1, 2)
 }

@@ -115,6 +115,7 @@ func (l *lineage) indexInputs(events []Event) (hasForgery bool) {
 				known := l.variants[inputs[inputIndex].ID]
 				hasForgery = hasForgery || len(known) > 0 && !known[0].HasSameAsset(candidates[0])
 				l.addInput(event, newSettledInput(event.ID, events[index].Ledger, inputs[inputIndex], event.Inputs[inputIndex].SourceHeight), candidates...)
+				l.recordMaxExportHeight(inputs[inputIndex], event.Inputs[inputIndex].SourceHeight, candidates)
 			}
 		}
 	}
@@ -126,6 +127,16 @@ func (l *lineage) addInput(event *message.Event, input orderInput, candidates ..
 	l.orderInputs.addAssets(input, candidates)
 	if known := l.withoutOpenExport[input.HeldVersion]; len(candidates) == 1 && len(known) < maxFilteredCandidates {
 		l.withoutOpenExport[input.HeldVersion] = append(known, candidates[0])
+	}
+}
+
+// recordMaxExportHeight takes a settled input. A double spend has several, of which the last counts.
+func (l *lineage) recordMaxExportHeight(input listing.HeldVersion, sourceHeight uint64, candidates []*receipt.State) {
+	produced := l.produced[input]
+	for _, state := range produced[:min(len(produced), maxFilteredCandidates)] {
+		if len(candidates) == 1 && state.HasSameAsset(candidates[0]) {
+			l.maxExportHeights[state] = max(l.maxExportHeights[state], sourceHeight)
+		}
 	}
 }
 
@@ -179,6 +190,9 @@ func (l *lineage) listExportCandidates(export *message.Event, height uint64, hel
 		return produced
 	}
 	candidates := slices.DeleteFunc(slices.Clone(produced), func(state *receipt.State) bool {
+		if maxHeight := l.maxExportHeights[state]; height < l.producedHeights[state] || maxHeight > 0 && height > maxHeight {
+			return true
+		}
 		if l.orderInputs.hasAsset(settled, state) || l.orderInputs.hasAsset(restored, state) {
 			return false
 		}
