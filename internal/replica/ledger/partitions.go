@@ -3,6 +3,8 @@ package ledger
 import (
 	"slices"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/block"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -36,6 +38,7 @@ type partition struct {
 	// discarded has the indexes of the inputs that the serial phase gets back.
 	discarded       []int32
 	discardedOrders map[receipt.OrderID]struct{}
+	_               cpu.CacheLinePad
 }
 
 // scheduler is the part of a Ledger that divides inputs among its partitions. It creates them at their first use.

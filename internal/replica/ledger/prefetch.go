@@ -6,16 +6,21 @@ import (
 )
 
 func (m *messageList) prefetchInputs(l *Ledger, indexes []int32) {
-	window := make([]*messageSummary, 0, prefetchWindow)
+	window, encodings := make([]*messageSummary, 0, prefetchWindow), make([]*[]byte, 0, prefetchWindow)
 	for _, index := range indexes {
 		input := &(*m)[index]
 		if input.index == batchStart {
 			continue
 		}
-		if summary := input.batch.getSummary(input.index); !summary.isMalformed {
-			table.PrefetchBytes(input.batch.Encoded[input.index])
+		summary := input.batch.getSummary(input.index)
+		table.PrefetchValue(summary)
+		table.PrefetchValue(&input.batch.Encoded[input.index])
+		window, encodings = append(window, summary), append(encodings, &input.batch.Encoded[input.index])
+	}
+	for index, summary := range window {
+		if !summary.isMalformed {
+			table.PrefetchBytes(*encodings[index])
 			l.prefetchMessage(summary)
-			window = append(window, summary)
 		}
 	}
 	l.context.Store.FinishPrefetches()
@@ -46,6 +51,7 @@ func (l *Ledger) prefetchMessage(summary *messageSummary) {
 // prefetchOrderReceipts is for the messages that name only an order, whose records name the receipts.
 func (l *Ledger) prefetchOrderReceipts(summary *messageSummary) {
 	switch {
+	case summary.isMalformed:
 	case summary.kind == message.KindConfirmExport:
 		l.destination.PrefetchSettlement(&summary.orderID)
 	case summary.isForSource:
@@ -55,6 +61,9 @@ func (l *Ledger) prefetchOrderReceipts(summary *messageSummary) {
 }
 
 func (r *requestList) prefetchInputs(l *Ledger, indexes []int32) {
+	for _, index := range indexes {
+		table.PrefetchValue(&(*r)[index])
+	}
 	for _, index := range indexes {
 		request := &(*r)[index]
 		table.PrefetchBytes(request.Encoded)

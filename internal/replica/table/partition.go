@@ -3,6 +3,8 @@ package table
 import (
 	"errors"
 	"slices"
+
+	"golang.org/x/sys/cpu"
 )
 
 // PartitionCount is the number of partitions of a key space.
@@ -32,6 +34,7 @@ type Partition struct {
 	index  int
 	// journal has the buffer of each write, oldest first.
 	journal []*writeBuffer
+	_       cpu.CacheLinePad
 }
 
 // NewPartition returns the partition at index. It has the tables that are declared so far.

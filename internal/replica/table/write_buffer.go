@@ -2,6 +2,8 @@ package table
 
 const (
 	minWriteBufferBuckets = 64
+	// bucketsPerWrite makes nearly every bucket empty, so that the processor predicts the lookups of unwritten keys.
+	bucketsPerWrite = 4
 	// deletionSize is the valueSize of a buffered deletion.
 	deletionSize = -1
 )
@@ -23,10 +25,10 @@ type bufferedWrite struct {
 }
 
 func (b *writeBuffer) reset() {
-	if len(b.writes) > 0 {
-		clear(b.buckets)
-		b.writes, b.data = b.writes[:0], b.data[:0]
+	for index := range b.writes {
+		*b.getBucket(b.writes[index].keyHash) = 0
 	}
+	b.writes, b.data = b.writes[:0], b.data[:0]
 }
 
 func (b *writeBuffer) getBucket(keyHash uint64) *int32 {
@@ -60,7 +62,7 @@ func (b *writeBuffer) findValue(keyHash uint64, key []byte) (value []byte, isWri
 }
 
 func (b *writeBuffer) addWrite(keyHash uint64, key, value []byte, isPut bool) {
-	if 2*len(b.writes) >= len(b.buckets) {
+	if bucketsPerWrite*len(b.writes) >= len(b.buckets) {
 		b.buckets = make([]int32, max(minWriteBufferBuckets, 2*len(b.buckets)))
 		for index := range b.writes {
 			b.linkWrite(index)
