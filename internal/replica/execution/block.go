@@ -92,27 +92,15 @@ func (e *Engine) ExecuteBlock(block *consensus.Block, inputs *Inputs) proof.Head
 	if legacy.HasHeartbeats(parent.RulesVersion) {
 		e.channels.ExcludeOutage(parent.Header.Time)
 	}
-	if isLegacyBlock(parent, inputs) {
-		e.executeLegacyBlock(block, inputs)
-	} else {
-		e.prepareBatches(inputs, func() {
-			batches := e.applyDeliveries(inputs)
-			context := ledger.BlockContext{Height: block.Height, Time: block.Time, Unresponsive: e.channels.Unresponsive(), RulesVersion: rulesVersion}
-			e.executor.ExecuteBlock(context, inputs.Requests, batches, e.executed)
-			e.executed.OwnerKeys = e.ledger.CopyOwnerKeys()
-		})
-	}
+	var contents *compaction.ContentsDigest
+	e.runBlockTasks(block.Payload, func() { e.applyInputs(block, inputs, rulesVersion) }, func() {
+		if legacy.HasContentsDigest(rulesVersion) {
+			contents = new(compaction.ComputeContentsDigest(block.Encoded()))
+		}
+	})
 	e.channels.DropOutboxes(e.ledger.RetiredLedgers())
 	var err error
-	var contents *compaction.ContentsDigest
-	tasks := append([]func(){func() { err = events.BuildTree() }}, e.channels.ListHashingTasks()...)
-	if legacy.HasContentsDigest(rulesVersion) {
-		tasks = append(tasks, func() { contents = new(compaction.ComputeContentsDigest(block.Encoded())) })
-	}
-	if e.config.PrepareCommit != nil && len(block.Payload) >= parallelPayloadBytes {
-		tasks = append(tasks, func() { e.config.PrepareCommit(block.Height, events.Encoded) })
-	}
-	e.runBlockTasks(block.Payload, tasks...)
+	e.runBlockTasks(block.Payload, append([]func(){func() { err = events.BuildTreeInParallel(e.loop.RunParallel) }}, e.channels.ListHashingTasks()...)...)
 	e.loop.Halt(err)
 	header.EventsRoot, header.ChannelsRoot = events.Root(), e.channels.FinishBlock()
 	e.addLogBytes(blockOverheadBytes + len(block.Payload) + len(events.Encoded))
@@ -123,6 +111,19 @@ func (e *Engine) ExecuteBlock(block *consensus.Block, inputs *Inputs) proof.Head
 	}
 	e.finishBlock(&header, rulesVersion)
 	return header
+}
+
+func (e *Engine) applyInputs(block *consensus.Block, inputs *Inputs, rulesVersion uint8) {
+	if isLegacyBlock(e.executedSummary, inputs) {
+		e.executeLegacyBlock(block, inputs)
+		return
+	}
+	e.prepareBatches(inputs, func() {
+		batches := e.applyDeliveries(inputs)
+		context := ledger.BlockContext{Height: block.Height, Time: block.Time, Unresponsive: e.channels.Unresponsive(), RulesVersion: rulesVersion}
+		e.executor.ExecuteBlock(context, inputs.Requests, batches, e.executed)
+		e.executed.OwnerKeys = e.ledger.CopyOwnerKeys()
+	})
 }
 
 // applyDeliveries advances the channels and returns the batches that no earlier delivery had.

@@ -41,7 +41,7 @@ type Config struct {
 	ParkedStepMemoryBytes int
 	// PhaseWorkBytes is the budget of each phase of a block. 0 selects the one of the rules, which every replica uses.
 	PhaseWorkBytes int
-	// MinParallelInputs is the number of successive inputs of single transfers from which partitions execute them. 0 selects that of the rules.
+	// MinParallelInputs is the weight of successive inputs of orders from which partitions execute them. 0 selects that of the rules.
 	MinParallelInputs int
 	// RunParallel calls work for each index below count, possibly concurrently, and waits. No result depends on it. nil uses one thread.
 	RunParallel func(count int, work func(index int))

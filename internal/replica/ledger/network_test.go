@@ -207,7 +207,7 @@ func (n *network) executeBlock(id label.LedgerID, requests []ledger.PreparedRequ
 		n.requireNoError(err)
 		return output
 	}
-	target.ThreadCount = table.PartitionCount
+	target.ThreadCount = ledger.PartitionCount
 	reverted := execute()
 	target.store.Rollback()
 	target.ThreadCount = 1

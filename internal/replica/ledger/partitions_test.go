@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
-	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -70,7 +69,7 @@ func submitArrivedReceipts(w *workload) {
 func TestPartitionsSettleDependentOrdersOnAnyThreads(t *testing.T) {
 	t.Parallel()
 	expected := runPipelinedWorkload(t, 1)
-	for _, threadCount := range []int{2, table.PartitionCount} {
+	for _, threadCount := range []int{2, ledger.PartitionCount} {
 		t.Run(fmt.Sprint(threadCount), func(t *testing.T) {
 			if !reflect.DeepEqual(runPipelinedWorkload(t, threadCount), expected) {
 				t.Error("the effects of the blocks differ from those with one thread")

@@ -28,12 +28,26 @@ func (s slotSet) appendSlots(slots []int) []int {
 // getPageWordBits returns the log2 of a page's words in s.changed. Each page has at least one.
 func (s *slab) getPageWordBits() uint8 { return max(s.pageBits, wordBits) - wordBits }
 
-func (s *slab) markChanged(index uint32) {
+// locateChange returns the word of s.changed that has the slot at index, and its bit.
+func (s *slab) locateChange(index uint32) (word *uint64, mask uint64) {
 	pageIndex, offset := int(index>>s.pageBits), int(index&(1<<s.pageBits-1))
 	if wordCount := (pageIndex + 1) << s.getPageWordBits(); wordCount > len(s.changed) {
 		s.changed = append(s.changed, make(slotSet, wordCount-len(s.changed))...)
 	}
-	s.changed[pageIndex<<s.getPageWordBits()+offset>>wordBits] |= 1 << (offset & (1<<wordBits - 1))
+	return &s.changed[pageIndex<<s.getPageWordBits()+offset>>wordBits], 1 << (offset & (1<<wordBits - 1))
+}
+
+func (s *slab) markChanged(index uint32) (wasChanged bool) {
+	word, mask := s.locateChange(index)
+	wasChanged = *word&mask != 0
+	*word |= mask
+	return wasChanged
+}
+
+// unmarkChanged is needed because replicas differ in the writes that they revert.
+func (s *slab) unmarkChanged(index uint32) {
+	word, mask := s.locateChange(index)
+	*word &^= mask
 }
 
 func (s *slab) getChangedSlots(pageIndex int) slotSet {
@@ -56,13 +70,4 @@ func (s *slab) clearChangesPastEnd() {
 func (s *slab) resizeCopySequences() {
 	keptCount := min(len(s.copySequences), s.countUsedPages())
 	s.copySequences = append(s.copySequences[:keptCount], make([]uint64, s.countUsedPages()-keptCount)...)
-}
-
-// markChangedSlots runs at a commit, because replicas differ in the writes that they revert.
-func (u *undoLog) markChangedSlots(tables []*Table) {
-	for _, change := range u.changes {
-		t := tables[change.tableID]
-		class, index := t.splitLocation(change.entry.getLocation())
-		t.slabs[class].markChanged(index)
-	}
 }

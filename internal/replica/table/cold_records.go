@@ -24,6 +24,10 @@ type coldRecords struct {
 	frozen    []*frozenRecords // oldest first
 	tree      cold.Tree
 
+	// The result of the last lookup in tree, since a Delete usually follows a Get.
+	lastKey, lastValue []byte
+	wasLastFound       bool
+
 	buffer     cold.BlockBuffer
 	queuedKeys []byte // for FinishPrefetches
 }
@@ -69,19 +73,26 @@ func (t *Table) getCold(keyHash uint64, key []byte) ([]byte, bool) {
 			return value, found
 		}
 	}
-	// The copy keeps key from escaping to the heap in every lookup.
-	t.store.keyBuffer = append(t.store.keyBuffer[:0], key...)
-	value, found, err := t.cold.tree.Get(t.store.keyBuffer, &t.cold.buffer)
-	t.store.recordError(err)
-	if !found {
+	if !bytes.Equal(key, t.cold.lastKey) {
+		t.cold.lastKey = append(t.cold.lastKey[:0], key...)
+		value, found, err := t.cold.tree.Get(t.cold.lastKey, &t.cold.buffer)
+		t.store.recordError(err)
+		t.cold.lastValue, t.cold.wasLastFound = bytes.Clone(value), found
+	}
+	if !t.cold.wasLastFound {
 		return nil, false
 	}
-	return bytes.Clone(value), true
+	return t.cold.lastValue, true
 }
 
+func (c *coldRecords) setTree(tree *cold.Tree) { c.tree, c.lastKey = *tree, c.lastKey[:0] }
+
 // deleteCold hides a cold record, and reports whether key had one.
-func (t *Table) deleteCold(keyHash uint64, key []byte) bool {
-	_, found := t.getCold(keyHash, key)
+func (t *Table) deleteCold(keyHash uint64, key []byte, isKnownPresent bool) bool {
+	found := isKnownPresent
+	if !found {
+		_, found = t.getCold(keyHash, key)
+	}
 	if found {
 		deletions := t.cold.deletions
 		deletions.beginWrite()
@@ -164,7 +175,7 @@ func (c *Checkpoint) addFrozenRecords(t *Table, frozen *frozenRecords, update *c
 // adoptColdFiles switches to the files of the last written checkpoint, which has added written, unless that is nil.
 func (t *Table) adoptColdFiles(written *frozenRecords) {
 	s := t.store
-	t.cold.tree = *s.stored.getTree(&t.schema)
+	t.cold.setTree(s.stored.getTree(&t.schema))
 	if written == nil {
 		return
 	}

@@ -90,17 +90,16 @@ func (s *Store) ListMergeTasks(partitions []*Partition) (tasks []Task) {
 
 func (t *Table) applyWrites(buffer *writeBuffer) {
 	for start := 0; start < len(buffer.writes); start += mergeWindow {
-		end := min(start+mergeWindow, len(buffer.writes))
-		for index := start; index < end; index++ {
-			key, _ := buffer.getWrite(index, t.keySize)
-			t.Prefetch(key)
+		window := buffer.writes[start:min(start+mergeWindow, len(buffer.writes))]
+		for index := 0; t.residentCount > 0 && index < len(window); index++ {
+			t.queueProbe(window[index].keyHash, &t.queued.probes)
 		}
 		t.store.FinishPrefetches()
-		for index := start; index < end; index++ {
-			if key, value := buffer.getWrite(index, t.keySize); value != nil {
-				t.Put(key, value)
+		for index, write := range window {
+			if key, value := buffer.getWrite(start+index, t.keySize); write.kind == writeDeletion {
+				t.deleteRecord(write.keyHash, key, true)
 			} else {
-				t.Delete(key)
+				t.storeRecord(write.kind, write.keyHash, key, value)
 			}
 		}
 	}

@@ -7,35 +7,45 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-// PartitionCount is the number of partitions of a key space.
-const PartitionCount = 8
+// KeyRangeCount is the number of ranges into which routing bytes divide the keys.
+const KeyRangeCount = 8
 
 // ErrOutsidePartition is the value of the panic that stops an access which a Partition does not allow.
 var ErrOutsidePartition = errors.New("table: access outside the partition")
 
-// SelectPartition returns the partition of the keys that have routingByte.
-func SelectPartition(routingByte byte) int { return int(routingByte % PartitionCount) }
+// SelectKeyRange returns the range of the keys that have routingByte.
+func SelectKeyRange(routingByte byte) int { return int(routingByte % KeyRangeCount) }
 
-// PartitionBy gives each key to the partition that its byte at routingOffset selects. It returns t.
+// PartitionBy lets partitions write to the table. The byte of a key at routingOffset selects its range. It returns t.
 func (t *Table) PartitionBy(routingOffset int) *Table {
 	t.isPartitioned, t.routingOffset = true, routingOffset
 	return t
 }
 
-// Partition is one thread's view of a Store that does not change meanwhile. Repeated declarations in
-// Partition.Store return the views of the tables. It can read and write its own keys of the partitioned
-// tables, and read the other tables. Any other access, and any scan, panics with ErrOutsidePartition.
-// So no partition depends on another one. Writes stay in buffers until the tasks of ListMergeTasks run.
+// Partition is one thread's view of a Store that does not change meanwhile. Repeated declarations in Partition.Store
+// return the views of the tables. Its writes stay in buffers until the tasks of ListMergeTasks run, and Len ignores them.
 //
-// The Len of a view ignores those buffers.
+// A partition with an index below KeyRangeCount owns that range: it can use only those keys of the partitioned tables, so
+// owners are independent. The other partitions can use any key, and log their reads for FindStaleRead. Any partition
+// can read the other tables. Every other access, and every scan, panics with ErrOutsidePartition.
 type Partition struct {
 	*Store
 	parent *Store
 	index  int
 	// journal has the buffer of each write, oldest first.
-	journal []*writeBuffer
-	_       cpu.CacheLinePad
+	journal  []*writeBuffer
+	reads    []loggedRead
+	readKeys []byte
+	_        cpu.CacheLinePad
 }
+
+type loggedRead struct {
+	table     *Table
+	keyOffset int
+}
+
+// Mark is the extent of a partition's accesses at one time.
+type Mark struct{ writeCount, readCount, readKeyBytes int }
 
 // NewPartition returns the partition at index. It has the tables that are declared so far.
 func (s *Store) NewPartition(index int) *Partition {
@@ -50,7 +60,8 @@ func (s *Store) NewPartition(index int) *Partition {
 	return p
 }
 
-// NewLocalTable declares a partitioned table that the parent lacks. The caller merges it with VisitWrites.
+// NewLocalTable declares a partitioned table that the parent lacks. All partitions
+// must declare the same ones, in the same order. The caller merges them with VisitWrites.
 func (p *Partition) NewLocalTable(name string, keySize, valueSize, routingOffset int) *Table {
 	t := p.NewTable(name, keySize, valueSize).PartitionBy(routingOffset)
 	t.buffer = &writeBuffer{partition: p}
@@ -60,7 +71,7 @@ func (p *Partition) NewLocalTable(name string, keySize, valueSize, routingOffset
 // Reset discards the buffered writes, and shows the parent's current contents. The parent
 // must not change until the partition's last access. Partitions can be reset concurrently.
 func (p *Partition) Reset() {
-	p.journal = p.journal[:0]
+	p.journal, p.reads, p.readKeys = p.journal[:0], p.reads[:0], p.readKeys[:0]
 	p.copyLookupState(p.parent)
 	for id, view := range p.tables {
 		view.buffer.reset()
@@ -71,7 +82,8 @@ func (p *Partition) Reset() {
 		view.contents, view.shadowedKeys = original.contents, original.shadowedKeys
 		view.queued = queued
 		if view.cold != nil {
-			view.cold.deletions, view.cold.frozen, view.cold.tree = original.cold.deletions, original.cold.frozen, original.cold.tree
+			view.cold.deletions, view.cold.frozen = original.cold.deletions, original.cold.frozen
+			view.cold.setTree(&original.cold.tree)
 		}
 	}
 }
@@ -81,15 +93,37 @@ func (s *Store) copyLookupState(parent *Store) {
 	s.hasher, s.overflow, s.namespace, s.generation, s.err = parent.hasher, parent.overflow, parent.namespace, parent.generation, parent.err
 }
 
-// CountWrites returns the number of buffered writes.
-func (p *Partition) CountWrites() int { return len(p.journal) }
+// OwnsKeyRange is false for a partition that needs FindStaleRead.
+func (p *Partition) OwnsKeyRange() bool { return p.index < KeyRangeCount }
 
-// TruncateWrites discards all buffered writes but the first writeCount.
-func (p *Partition) TruncateWrites(writeCount int) {
-	for _, buffer := range slices.Backward(p.journal[writeCount:]) {
+// GetMark returns the extent of the accesses since Reset.
+func (p *Partition) GetMark() Mark { return Mark{len(p.journal), len(p.reads), len(p.readKeys)} }
+
+// RevertToMark discards the accesses that have followed mark.
+func (p *Partition) RevertToMark(mark Mark) {
+	for _, buffer := range slices.Backward(p.journal[mark.writeCount:]) {
 		buffer.removeLastWrite()
 	}
-	p.journal = p.journal[:writeCount]
+	p.journal, p.reads, p.readKeys = p.journal[:mark.writeCount], p.reads[:mark.readCount], p.readKeys[:mark.readKeyBytes]
+}
+
+// FindStaleRead looks for the first read of a key that one of earlier has written. Its result
+// reports whether a mark precedes that read. The partitions must not change during the call.
+func (p *Partition) FindStaleRead(earlier []*Partition) (isValid func(Mark) bool) {
+	validCount := slices.IndexFunc(p.reads, func(read loggedRead) bool {
+		key := p.readKeys[read.keyOffset:][:read.table.keySize]
+		keyHash, keyRange := read.table.hashKey(key), SelectKeyRange(key[read.table.routingOffset])
+		for _, other := range earlier {
+			if other.OwnsKeyRange() && other.index != keyRange {
+				continue
+			}
+			if _, isWritten := other.tables[read.table.id].buffer.findValue(keyHash, key); isWritten {
+				return true
+			}
+		}
+		return false
+	})
+	return func(mark Mark) bool { return validCount < 0 || mark.readCount <= validCount }
 }
 
 // VisitWrites visits the buffered writes of a result of NewLocalTable, oldest first. A deletion has a nil value.
@@ -99,9 +133,9 @@ func (t *Table) VisitWrites(visit func(key, value []byte)) {
 	}
 }
 
-// requireOwnKey takes a view.
-func (t *Table) requireOwnKey(key []byte) {
-	if !t.isPartitioned || SelectPartition(key[t.routingOffset]) != t.buffer.partition.index {
+// requireWritableKey takes a view.
+func (t *Table) requireWritableKey(key []byte) {
+	if p := t.buffer.partition; !t.isPartitioned || p.OwnsKeyRange() && SelectKeyRange(key[t.routingOffset]) != p.index {
 		panic(ErrOutsidePartition)
 	}
 }
@@ -114,26 +148,30 @@ func (t *Table) requireWholeTable() {
 
 // getFromView is Get for the view of a partitioned table.
 func (t *Table) getFromView(key []byte) ([]byte, bool) {
+	t.requireWritableKey(key)
+	if p := t.buffer.partition; !p.OwnsKeyRange() {
+		p.reads, p.readKeys = append(p.reads, loggedRead{t, len(p.readKeys)}), append(p.readKeys, key...)
+	}
+	if t.Len()+len(t.buffer.writes) == 0 {
+		return nil, false
+	}
 	keyHash := t.hashKey(key)
-	t.requireOwnKey(key)
 	if value, isWritten := t.buffer.findValue(keyHash, key); isWritten {
 		return value, value != nil
 	}
 	return t.getStored(keyHash, key)
 }
 
-// bufferWrite takes a view. Without isPut, it deletes key.
-func (t *Table) bufferWrite(key, value []byte, isPut bool) {
-	keyHash := t.hashKey(key)
-	t.requireOwnKey(key)
-	t.buffer.addWrite(keyHash, key, value, isPut)
+func (t *Table) bufferWrite(kind writeKind, key, value []byte) {
+	t.requireWritableKey(key)
+	t.buffer.addWrite(kind, t.hashKey(key), key, value)
 }
 
 // deleteFromView allows any table if key is absent.
 func (t *Table) deleteFromView(key []byte) bool {
 	_, found := t.Get(key)
 	if found {
-		t.bufferWrite(key, nil, false)
+		t.bufferWrite(writeDeletion, key, nil)
 	}
 	return found
 }

@@ -20,7 +20,7 @@ func (t *Table) Prefetch(key []byte) { t.queuePrefetch(key, &t.queued.probes) }
 // PrefetchAbsent is a cheaper Prefetch for a key that is probably absent.
 func (t *Table) PrefetchAbsent(key []byte) { t.queuePrefetch(key, &t.queued.absentProbes) }
 
-// PrefetchAbsentNow is PrefetchAbsent for a single key. It needs no FinishPrefetches.
+// PrefetchAbsentNow is PrefetchAbsent for a single key. It needs no FinishPrefetches, and omits cold files.
 func (t *Table) PrefetchAbsentNow(key []byte) {
 	if t.residentCount > 0 {
 		t.index.prefetchBuckets(makeIndexEntry(t.hashKey(key), 0))
@@ -31,9 +31,13 @@ func (t *Table) queuePrefetch(key []byte, probes *[]indexEntry) {
 	if t.coldCount > 0 {
 		t.queueColdPrefetch(key)
 	}
-	if t.residentCount == 0 {
-		return
+	if t.residentCount > 0 {
+		t.queueProbe(t.hashKey(key), probes)
 	}
+}
+
+// queueProbe needs a table with records in memory.
+func (t *Table) queueProbe(keyHash uint64, probes *[]indexEntry) {
 	switch len(t.queued.probes) + len(t.queued.absentProbes) {
 	case 0:
 		t.store.prefetchedTables = append(t.store.prefetchedTables, t)
@@ -42,7 +46,7 @@ func (t *Table) queuePrefetch(key []byte, probes *[]indexEntry) {
 		t.prefetchPages()
 		t.prefetchSlots()
 	}
-	probe := makeIndexEntry(t.hashKey(key), 0)
+	probe := makeIndexEntry(keyHash, 0)
 	PrefetchValue(t.index.getSegment(probe))
 	*probes = append(*probes, probe)
 }

@@ -20,7 +20,7 @@ type slab struct {
 	// reuseLimit, unless 0, keeps the free slots from that index on out of the free list.
 	reuseLimit uint32
 	pages      []page
-	// changed has the slots that commits have written since the last checkpoint.
+	// changed has the slots that have been written since the last checkpoint.
 	changed slotSet
 	// copySequences has, for each page, the last checkpoint that wrote all of it.
 	copySequences []uint64

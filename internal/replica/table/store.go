@@ -106,7 +106,6 @@ func (s *Store) Commit() error {
 	}
 	oldest := s.savepoints[0]
 	s.savepoints = slices.Delete(s.savepoints, 0, 1)
-	oldest.markChangedSlots(s.tables)
 	for _, change := range oldest.spills {
 		change.table.markSpilledKeyChanged(change.key)
 	}

@@ -108,17 +108,26 @@ func (t *Table) getStored(keyHash uint64, key []byte) ([]byte, bool) {
 }
 
 // Put sets the value of key. It copies both.
-func (t *Table) Put(key, value []byte) {
+func (t *Table) Put(key, value []byte) { t.putRecord(writePut, key, value) }
+
+// Insert is Put for a key that has no record, so that it reads no cold file. If the key
+// has one there after all, Len counts both, and a Delete may leave the older one.
+func (t *Table) Insert(key, value []byte) { t.putRecord(writeInsertion, key, value) }
+
+func (t *Table) putRecord(kind writeKind, key, value []byte) {
 	if len(value) != t.valueSize && (t.valueSize != variableSize || len(value) > MaxValueSize) {
 		panic(fmt.Sprintf("table %s: value has %d bytes; valueSize is %d, MaxValueSize is %d",
 			t.name, len(value), t.valueSize, MaxValueSize))
 	}
 	if t.buffer != nil {
-		t.bufferWrite(key, value, true)
-		return
+		t.bufferWrite(kind, key, value)
+	} else {
+		t.storeRecord(kind, t.hashKey(key), key, value)
 	}
+}
+
+func (t *Table) storeRecord(kind writeKind, keyHash uint64, key, value []byte) {
 	s := t.store
-	keyHash := t.hashKey(key)
 	t.beginWrite()
 	record := s.hashPut(&t.schema, key, value)
 	class := t.getClass(len(value))
@@ -126,7 +135,9 @@ func (t *Table) Put(key, value []byte) {
 	at, slot := t.findSlot(&t.schema, keyHash, key)
 	switch oldClass, index := t.splitLocation(at); {
 	case slot == nil:
-		t.deleteFromDisk(keyHash, key)
+		if kind == writePut || t.coldCount == 0 {
+			t.deleteFromDisk(keyHash, key, false)
+		}
 	case oldClass == class || oldClass > class && oldClass <= t.findAvailableClass(class):
 		oldSize := t.getRecordSize(slot)
 		s.undo.saveChange(t, changeUpdated, makeIndexEntry(keyHash, at), slot[:oldSize])
@@ -157,9 +168,12 @@ func (t *Table) Delete(key []byte) bool {
 	if t.Len() == 0 && len(key) == t.keySize {
 		return false
 	}
-	keyHash := t.hashKey(key)
+	return t.deleteRecord(t.hashKey(key), key, false)
+}
+
+func (t *Table) deleteRecord(keyHash uint64, key []byte, isKnownPresent bool) bool {
 	at, slot := t.findSlot(&t.schema, keyHash, key)
-	found := slot != nil || t.deleteFromDisk(keyHash, key)
+	found := slot != nil || t.deleteFromDisk(keyHash, key, isKnownPresent)
 	if !found {
 		return false
 	}
@@ -171,9 +185,9 @@ func (t *Table) Delete(key []byte) bool {
 }
 
 // deleteFromDisk reports whether key had a cold or spilled record. A table never has both kinds.
-func (t *Table) deleteFromDisk(keyHash uint64, key []byte) bool {
+func (t *Table) deleteFromDisk(keyHash uint64, key []byte, isKnownPresent bool) bool {
 	if t.coldCount > 0 {
-		return t.deleteCold(keyHash, key)
+		return t.deleteCold(keyHash, key, isKnownPresent)
 	}
 	return t.spilledCount > 0 && t.deleteSpilled(keyHash, key)
 }

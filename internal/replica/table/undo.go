@@ -34,7 +34,7 @@ type spillChange struct {
 	oldCursor uint32
 }
 
-type changeKind uint16
+type changeKind uint8
 
 const (
 	changeAppended changeKind = iota // inserted after the slab's last slot
@@ -48,6 +48,8 @@ type slotChange struct {
 	oldSize uint32 // in undoLog.data
 	tableID uint16
 	kind    changeKind
+	// wasChanged is the slot's previous membership in slab.changed.
+	wasChanged bool
 }
 
 func (u *undoLog) saveCounters(t *Table) {
@@ -57,7 +59,8 @@ func (u *undoLog) saveCounters(t *Table) {
 }
 
 func (u *undoLog) saveChange(t *Table, kind changeKind, entry indexEntry, oldRecord []byte) {
-	u.changes = append(u.changes, slotChange{entry, uint32(len(oldRecord)), uint16(t.id), kind})
+	class, index := t.splitLocation(entry.getLocation())
+	u.changes = append(u.changes, slotChange{entry, uint32(len(oldRecord)), uint16(t.id), kind, t.slabs[class].markChanged(index)})
 	PrefetchSpare(u.changes)
 	if len(oldRecord) > 0 {
 		u.data = append(u.data, oldRecord...)
@@ -71,6 +74,9 @@ func (u *undoLog) revertEntries(tables []*Table) {
 		t, oldRecord := tables[change.tableID], data[len(data)-int(change.oldSize):]
 		data = data[:len(data)-len(oldRecord)]
 		class, index := t.splitLocation(change.entry.getLocation())
+		if !change.wasChanged {
+			t.slabs[class].unmarkChanged(index)
+		}
 		switch target := &t.slabs[class]; change.kind {
 		case changeAppended:
 			target.removeLastSlot()

@@ -4,8 +4,16 @@ const (
 	minWriteBufferBuckets = 64
 	// bucketsPerWrite makes nearly every bucket empty, so that the processor predicts the lookups of unwritten keys.
 	bucketsPerWrite = 4
-	// deletionSize is the valueSize of a buffered deletion.
-	deletionSize = -1
+)
+
+type writeKind uint8
+
+const (
+	writePut writeKind = iota
+	// writeInsertion is a Put of a key that has no record on disk.
+	writeInsertion
+	// writeDeletion is of a key that has a record.
+	writeDeletion
 )
 
 // writeBuffer is a log of one partition's writes to one table, with a chained hash index. The newest
@@ -19,9 +27,9 @@ type writeBuffer struct {
 }
 
 type bufferedWrite struct {
-	keyHash         uint64
-	offset          int
-	valueSize, next int32
+	keyHash                 uint64
+	offset, valueSize, next int32
+	kind                    writeKind
 }
 
 func (b *writeBuffer) reset() {
@@ -38,8 +46,8 @@ func (b *writeBuffer) getBucket(keyHash uint64) *int32 {
 // getWrite returns a nil value for a deletion.
 func (b *writeBuffer) getWrite(index, keySize int) (key, value []byte) {
 	write := &b.writes[index]
-	start := write.offset + keySize
-	if end := start + int(write.valueSize); write.valueSize != deletionSize {
+	start := int(write.offset) + keySize
+	if end := start + int(write.valueSize); write.kind != writeDeletion {
 		value = b.data[start:end:end]
 	}
 	return b.data[write.offset:start], value
@@ -61,17 +69,14 @@ func (b *writeBuffer) findValue(keyHash uint64, key []byte) (value []byte, isWri
 	return nil, false
 }
 
-func (b *writeBuffer) addWrite(keyHash uint64, key, value []byte, isPut bool) {
+func (b *writeBuffer) addWrite(kind writeKind, keyHash uint64, key, value []byte) {
 	if bucketsPerWrite*len(b.writes) >= len(b.buckets) {
 		b.buckets = make([]int32, max(minWriteBufferBuckets, 2*len(b.buckets)))
 		for index := range b.writes {
 			b.linkWrite(index)
 		}
 	}
-	write := bufferedWrite{keyHash: keyHash, offset: len(b.data), valueSize: deletionSize}
-	if isPut {
-		write.valueSize = int32(len(value))
-	}
+	write := bufferedWrite{keyHash: keyHash, offset: int32(len(b.data)), valueSize: int32(len(value)), kind: kind}
 	b.writes, b.data = append(b.writes, write), append(append(b.data, key...), value...)
 	PrefetchSpare(b.writes)
 	PrefetchSpare(b.data)

@@ -101,7 +101,7 @@ func (w *world) executeBlock(target *node, encodedRequests [][]byte, batches []l
 	output := execute()
 	if w.drawPercent(10) {
 		target.store.Rollback()
-		target.runner.ThreadCount = table.PartitionCount
+		target.runner.ThreadCount = ledger.PartitionCount
 		if !reflect.DeepEqual(output, execute()) {
 			w.requireNoError(fmt.Errorf("%w: block %d of ledger %d has other effects after a rollback, on more threads", soundness.ErrViolation, block.Height, target.ID()))
 		}

@@ -7,23 +7,23 @@ import (
 
 // Mark is the extent of a partition's effects at one time, apart from its Output.
 type Mark struct {
-	state                    state.PartitionMark
+	state.PartitionMark
 	workBytes, ownerKeyCount int
 }
 
-// BeginPartition starts a run of steps in the current phase of parent, with an equal share of its remaining budget.
-func (c *Context) BeginPartition(parent *Context, output Output) {
+// BeginPartition starts a run of steps in the current phase of parent, with budgetBytes of its budget.
+func (c *Context) BeginPartition(parent *Context, output Output, budgetBytes int) {
 	c.ResetPartition()
 	c.Block, c.Output, c.OwnerKeys = parent.Block, output, c.OwnerKeys[:0]
-	c.PhaseWorkBytes, c.workBytes = parent.GetRemainingBudget()/table.PartitionCount, 0
+	c.PhaseWorkBytes, c.workBytes = budgetBytes, 0
 }
 
 // GetMark takes a partition, between two steps.
 func (c *Context) GetMark() Mark { return Mark{c.State.GetMark(), c.workBytes, len(c.OwnerKeys)} }
 
-// RevertToMark discards the effects of a partition's unfinished step.
+// RevertToMark discards the later effects of a partition, also of an unfinished step.
 func (c *Context) RevertToMark(mark Mark) {
-	c.State.RevertToMark(mark.state)
+	c.State.RevertToMark(mark.PartitionMark)
 	c.workBytes, c.OwnerKeys = mark.workBytes, c.OwnerKeys[:mark.ownerKeyCount]
 	c.localMessages, c.nextLocalIndex = c.localMessages[:0], 0
 }

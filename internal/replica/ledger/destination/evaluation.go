@@ -72,6 +72,7 @@ func (r *Rules) checkParticipants(order *waitingOrder) block.Refusal {
 
 // refuseOrder returns every held Export. A later one is returned when it arrives.
 func (r *Rules) refuseOrder(order *waitingOrder, cause block.Refusal) {
+	r.RequireSerialPhase() // The order may depend on an input that it has overtaken.
 	r.decideOrder(&order.id, state.Decision{State: state.DecisionRefused, Reason: cause.Reason}, order.exportedBy)
 	r.EmitEvent(cause.MakeEvent(message.EventRefused, &order.id))
 	r.deleteOrder(order)

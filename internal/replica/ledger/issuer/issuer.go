@@ -35,7 +35,7 @@ type Registry struct {
 	fastStepProducers *table.Table
 
 	earlierTables
-	secondSpends *secondSpendFilter
+	secondSpends secondSpendFilter
 }
 
 // DeclareRegistry declares the tables in the store of shared. Their names are part of the storage format.
@@ -45,7 +45,7 @@ func DeclareRegistry(shared *state.State) *Registry {
 		shared:          shared,
 		entries:         state.DeclareRecordTable(store, "registry_entries", "registry_entry_tails"),
 		reservations:    store.NewBlobTable("reservations", state.OrderIDSize).PartitionBy(receipt.RoutingKeyOffset).SpillAbove(limits.OrderBytes),
-		reservedOutputs: store.NewBlobTable("reserved_outputs", state.IDSize).SpillAbove(limits.ParkedBytes),
+		reservedOutputs: store.NewBlobTable("reserved_outputs", state.IDSize).PartitionBy(0).SpillAbove(limits.ParkedBytes),
 		settlements:     store.NewBlobTable("kept_settlements", state.OrderIDSize).PartitionBy(receipt.RoutingKeyOffset).SpillAbove(limits.OrderBytes),
 		totals:          store.NewBlobTable("totals", state.DigestSize),
 		warrants:        declareWarrantTables(store, limits.HotRecordBytes),
@@ -60,7 +60,6 @@ func DeclareRegistry(shared *state.State) *Registry {
 		fastStepProducers: store.NewTable("fast_step_producers", state.DigestSize, len(StepKey{})).SpillAbove(limits.ParkedBytes),
 
 		earlierTables: declareEarlierTables(store, limits),
-		secondSpends:  new(secondSpendFilter),
 	}
 }
 
@@ -78,6 +77,8 @@ type Rules struct {
 	// affectedOrders have reservations that the block has changed, and that name a retired ledger.
 	affectedOrders []receipt.OrderID
 	recovered      block.OrderLists
+	// bufferedExports holds the arguments of recordExport in a partition.
+	bufferedExports []message.ReceiptVersion
 	// stepCheckCount counts toward maxBlockStepChecks.
 	stepCheckCount int
 

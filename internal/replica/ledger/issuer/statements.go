@@ -145,7 +145,7 @@ func (r *Rules) applyExport(s *step, reserved *reservation) bool {
 	reserved.hasPartialOutputs = reserved.hasPartialOutputs || s.isMerged && s.outline.issuers.Len() > 1
 	r.addInput(reserved, reservedInput{input.ID, s.positions[0], s.author, phase, s.outputs})
 	if keepsID := bytes.HasPrefix(s.outputs, input.ID[:]); !keepsID || s.holder == r.ID {
-		r.secondSpends.recordExport(input, r.entries.Heads.Len())
+		r.recordExport(input)
 	}
 	switch {
 	case !reserved.isComplete():

@@ -70,7 +70,7 @@ func declareDecisionStore(store *table.Store, name string, groupMemoryBytes, ind
 	return DecisionStore{
 		name:       name,
 		store:      store,
-		individual: store.NewTable(name, OrderIDSize, decisionSize).SpillAbove(individualMemoryBytes),
+		individual: store.NewTable(name, OrderIDSize, decisionSize).PartitionBy(receipt.RoutingKeyOffset).SpillAbove(individualMemoryBytes),
 		batches:    store.NewTable(name+"_batches", len(batchKey{}), len(decisionBatch{})),
 		counts:     store.NewTable(name+"_counts", len(groupedCountKey), 8),
 

@@ -7,7 +7,8 @@ import (
 
 // PartitionMark is the extent of a partition's buffered changes at one time.
 type PartitionMark struct {
-	writeCount, pinCount, deadlineBytes, retentionBytes int
+	table.Mark
+	pinCount, deadlineBytes, retentionBytes int
 }
 
 // BecomePartition follows New on the store of partition. Afterwards s reads the tables of parent, and buffers its changes.
@@ -22,6 +23,9 @@ func (s *State) BecomePartition(parent *State, partition *table.Partition) {
 func (s *State) listDecisionStores() [3]*DecisionStore {
 	return [...]*DecisionStore{&s.RequestDecisions, &s.OrderDecisions, &s.Registrations}
 }
+
+// IsPartition reports whether BecomePartition has been called.
+func (s *State) IsPartition() bool { return s.partition != nil }
 
 // RequireSerialPhase ends the current step if s is a partition. The step then has no effect, and runs again in the serial phase.
 func (s *State) RequireSerialPhase() {
@@ -42,12 +46,12 @@ func (s *State) ResetPartition() {
 
 // GetMark takes a partition.
 func (s *State) GetMark() PartitionMark {
-	return PartitionMark{s.partition.CountWrites(), len(s.pinChanges), len(s.Deadlines.buffered), len(s.Retention.buffered)}
+	return PartitionMark{s.partition.GetMark(), len(s.pinChanges), len(s.Deadlines.buffered), len(s.Retention.buffered)}
 }
 
 // RevertToMark discards the later changes of a partition. A later TickAfter stays, which only delays a Tick.
 func (s *State) RevertToMark(mark PartitionMark) {
-	s.partition.TruncateWrites(mark.writeCount)
+	s.partition.RevertToMark(mark.Mark)
 	s.pinChanges = s.pinChanges[:mark.pinCount]
 	s.Deadlines.buffered, s.Retention.buffered = s.Deadlines.buffered[:mark.deadlineBytes], s.Retention.buffered[:mark.retentionBytes]
 }

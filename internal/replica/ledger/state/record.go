@@ -198,5 +198,5 @@ func (s *State) PrefetchArrival(id *receipt.ID) {
 // PrefetchDeparture is for a live record that a tombstone will replace.
 func (s *State) PrefetchDeparture(key []byte) {
 	s.Receipts.PrefetchRecord(key)
-	s.tombstones.PrefetchAbsent(key)
+	s.tombstones.PrefetchAbsentNow(key)
 }

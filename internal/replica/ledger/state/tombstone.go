@@ -61,13 +61,14 @@ func (s *State) GetTombstone(key receipt.ID) Tombstone {
 
 // ReplaceWithTombstone replaces any record of key by a tombstone.
 func (s *State) ReplaceWithTombstone(key receipt.ID, replacement Tombstone) {
-	s.StoreTombstone(key[:], s.AppendTombstone(make([]byte, 0, TombstoneSize), key, replacement))
+	s.Receipts.DeleteRecord(key[:])
+	s.tombstones.Put(key[:], s.AppendTombstone(make([]byte, 0, TombstoneSize), key, replacement))
 }
 
-// StoreTombstone is ReplaceWithTombstone for a result of AppendTombstone.
+// StoreTombstone replaces the live record of key, which therefore has no tombstone, by a result of AppendTombstone.
 func (s *State) StoreTombstone(key, encoded []byte) {
 	s.Receipts.DeleteRecord(key)
-	s.tombstones.Put(key, encoded)
+	s.tombstones.Insert(key, encoded)
 }
 
 // DeleteTombstone precedes the storing of a live record under key.

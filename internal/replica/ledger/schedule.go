@@ -1,0 +1,167 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/block"
+	"github.com/tevora-clearing/tessera/internal/replica/table"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// The inputs of orders run concurrently in partitions, which their order IDs select, and before the other inputs. A partition
+// discards a step that refuses an order or that may depend on another partition. It leaves that step, and the later inputs of
+// its order, to the serial phase. So the result is that of a serial execution in which only successful steps have overtaken
+// the inputs of other orders. No input overtakes a barrier.
+
+const (
+	// PartitionCount covers one partition for the single transfers of each key range, then as many for all other orders.
+	PartitionCount = 2 * table.KeyRangeCount
+	// defaultMinParallelInputs is the weight of inputs from which partitions save more time than their wake-ups take.
+	defaultMinParallelInputs = 512
+	// largeOrderWeight is that of an input of any order but a single transfer, whose inputs have the weight 1.
+	largeOrderWeight = 4
+	// prefetchWindow is the number of inputs whose records are prefetched together.
+	prefetchWindow = 64
+)
+
+// inputList holds the messages or the requests of a block. Its methods are safe for concurrent use with different ledgers.
+type inputList interface {
+	countInputs() int
+	// classifyInput returns the order of an input that a partition may execute, or else nil.
+	classifyInput(index int32) (orderID *receipt.OrderID, isBarrier bool)
+	prefetchInputs(l *Ledger, indexes []int32)
+	applyInput(l *Ledger, index int32)
+}
+
+// scheduler is the part of a Ledger that divides inputs among its partitions.
+type scheduler struct {
+	// partitions are created at their first use.
+	partitions [PartitionCount]*partition
+	// routes and serialIndexes hold the inputs since the last barrier.
+	routes        [PartitionCount][]int32
+	serialIndexes []int32
+	// ParallelInputCount and DiscardedInputCount count, since the start, the inputs that partitions have executed and discarded.
+	ParallelInputCount, DiscardedInputCount uint64
+}
+
+func selectPartition(orderID *receipt.OrderID) int {
+	if orderID.HasRoutingKey() {
+		return table.SelectKeyRange(orderID[receipt.RoutingKeyOffset])
+	}
+	return table.KeyRangeCount + table.SelectKeyRange(orderID[len(orderID)-1])
+}
+
+// weighRoute returns the weight of the inputs of one partition.
+func (s *scheduler) weighRoute(index int) int {
+	if index < table.KeyRangeCount {
+		return len(s.routes[index])
+	}
+	return largeOrderWeight * len(s.routes[index])
+}
+
+// applyInputs runs one phase of a block.
+func (l *Ledger) applyInputs(inputs inputList) {
+	l.context.BeginPhase()
+	inputCount := int32(inputs.countInputs())
+	mayReachMinimum := largeOrderWeight*int(inputCount) >= l.config.MinParallelInputs
+	for index := range inputCount {
+		var orderID *receipt.OrderID
+		var isBarrier bool
+		if mayReachMinimum {
+			orderID, isBarrier = inputs.classifyInput(index)
+		}
+		route := &l.serialIndexes
+		if orderID != nil {
+			route = &l.routes[selectPartition(orderID)]
+		}
+		*route = append(*route, index)
+		if isBarrier || index == inputCount-1 {
+			l.applyRoutedInputs(inputs)
+		}
+	}
+}
+
+// applyRoutedInputs empties l.routes and l.serialIndexes.
+func (l *Ledger) applyRoutedInputs(inputs inputList) {
+	weight := 0
+	for index := range l.routes {
+		weight += l.weighRoute(index)
+	}
+	if weight >= l.config.MinParallelInputs {
+		l.runPartitions(inputs, weight)
+	}
+	for index, route := range &l.routes {
+		l.serialIndexes, l.routes[index] = append(l.serialIndexes, route...), route[:0]
+	}
+	slices.Sort(l.serialIndexes)
+	for window := range slices.Chunk(l.serialIndexes, prefetchWindow) {
+		inputs.prefetchInputs(l, window)
+		for _, index := range window {
+			inputs.applyInput(l, index)
+		}
+	}
+	l.serialIndexes = l.serialIndexes[:0]
+}
+
+// runPartitions leaves the discarded inputs in l.routes. weight is that of all routes.
+func (l *Ledger) runPartitions(inputs inputList, weight int) {
+	var active []*partition
+	for index, route := range &l.routes {
+		if len(route) == 0 {
+			continue
+		}
+		if l.partitions[index] == nil {
+			l.partitions[index] = l.newPartition(index)
+		}
+		active = append(active, l.partitions[index])
+	}
+	l.issuer.FlushReservation()
+	l.config.RunParallel(len(active), func(position int) {
+		p := active[position]
+		p.beginRun(l.context, l.context.GetRemainingBudget()*l.weighRoute(p.index)/weight)
+		p.tryInputs(inputs, l.routes[p.index])
+	})
+	l.discardStaleSteps(active)
+	l.mergePartitions(active)
+}
+
+// discardStaleSteps makes each of active consistent with the writes of those before it.
+func (l *Ledger) discardStaleSteps(active []*partition) {
+	views := make([]*table.Partition, len(active))
+	for position, p := range active {
+		views[position] = p.view
+	}
+	ownerCount := slices.IndexFunc(views, func(view *table.Partition) bool { return !view.OwnsKeyRange() })
+	if ownerCount < 0 {
+		return
+	}
+	validities := make([]func(table.Mark) bool, len(active)-ownerCount)
+	l.config.RunParallel(len(validities), func(offset int) {
+		validities[offset] = views[ownerCount+offset].FindStaleRead(views[:ownerCount+offset])
+	})
+	for offset, isValid := range validities {
+		active[ownerCount+offset].keepValidSteps(isValid)
+	}
+}
+
+func (l *Ledger) mergePartitions(active []*partition) {
+	contexts := make([]*block.Context, len(active))
+	outputs := table.Task{Run: func() {
+		for _, p := range active {
+			p.output.copyTo(l.context.Output)
+		}
+	}}
+	for position, p := range active {
+		executedCount := len(l.routes[p.index]) - len(p.discarded)
+		l.ParallelInputCount, l.DiscardedInputCount = l.ParallelInputCount+uint64(executedCount), l.DiscardedInputCount+uint64(len(p.discarded))
+		contexts[position], outputs.Cost, l.routes[p.index] = p.context, outputs.Cost+executedCount, append(l.routes[p.index][:0], p.discarded...)
+		l.issuer.MergeExports(p.issuer)
+	}
+	l.context.MergePartitions(contexts, outputs, l.config.RunParallel)
+}
+
+func runSerially(count int, work func(index int)) {
+	for index := range count {
+		work(index)
+	}
+}
