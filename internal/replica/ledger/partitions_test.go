@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // runPipelinedWorkload spends each receipt again as soon as its destination has it, alone or in a basket. So one block
@@ -75,5 +77,79 @@ func TestPartitionsSettleDependentOrdersOnAnyThreads(t *testing.T) {
 				t.Error("the effects of the blocks differ from those with one thread")
 			}
 		})
+	}
+}
+
+// executeRequests runs one block of ledger id.
+func (n *network) executeRequests(id label.LedgerID, requests ...*message.Request) {
+	var encoded [][]byte
+	for _, request := range requests {
+		encoded = append(encoded, request.AppendTo(nil))
+	}
+	n.executeBlock(id, n.nodes[id].PrepareRequests(encoded, true), nil)
+}
+
+func (n *network) buildTransfers(destination label.LedgerID, states ...receipt.State) *testOrder {
+	var items []receipt.Item
+	for index := range states {
+		items = append(items, receipt.NewTransfer(&states[index], bob))
+	}
+	return n.buildOrder(destination, states, items...)
+}
+
+func TestPartitionsExportOneOfRivalOrders(t *testing.T) {
+	const receiptCount = 24
+	n := newNetwork(t, make([]proof.Policies, 2), label.Set{}, 0)
+	n.usePartitions()
+	states := n.issueStates(0, receiptCount+1)
+	n.runOrder(n.buildTransfers(1, states[receiptCount])) // The channel's first Export sets a timer, in the serial phase.
+	var requests []*message.Request
+	for index := range receiptCount {
+		basket := n.buildTransfers(1, states[index], states[(index+1)%receiptCount])
+		requests = append(requests, basket.request, basket.request)
+		if index%4 == 0 {
+			requests = append(requests, n.buildTransfers(1, states[index]).request)
+		}
+	}
+	n.executeRequests(0, requests...)
+	exportCounts, outcomeCount := map[receipt.ID]int{}, len(n.nodes[0].lastEvents)
+	for _, event := range n.nodes[0].lastEvents {
+		for _, exported := range event.Versions {
+			if exportCounts[exported.ID]++; exportCounts[exported.ID] > 1 {
+				t.Errorf("receipt %v is exported twice", exported.ID)
+			}
+		}
+	}
+	if expected := receiptCount + receiptCount/4; outcomeCount != expected || n.nodes[0].ParallelInputCount == 0 {
+		t.Errorf("the block has %d events and %d inputs of partitions, expected %d and some", outcomeCount, n.nodes[0].ParallelInputCount, expected)
+	}
+}
+
+func TestPartitionsDoNotOvertakeAFault(t *testing.T) {
+	n := newNetwork(t, make([]proof.Policies, 2), label.Set{}, 0)
+	n.usePartitions()
+	states := n.issueStates(0, 2)
+	n.runOrder(n.buildTransfers(1, states[0])) // The channel's first Export sets a timer, in the serial phase.
+	declaration, order := &proof.Declaration{Network: networkID, Ledger: 1}, n.buildTransfers(1, states[1])
+	declaration.Sign(authority)
+	accusation := &message.Request{Kind: message.RequestDeclareFaulty, Payload: declaration.AppendTo(nil)}
+	n.addressRequest(0, accusation)
+	n.executeRequests(0, accusation, order.request)
+	if _, decided := n.nodes[0].FindDecision(order.id); decided != state.DecisionRejected {
+		t.Errorf("the decision on an order to a faulty ledger is %v, expected a refusal", decided)
+	}
+}
+
+func TestPartitionsSpendAnOutputOfTheSameBlock(t *testing.T) {
+	n := newNetwork(t, make([]proof.Policies, 2), label.Set{}, 0)
+	n.usePartitions()
+	states := n.issueStates(0, 2)
+	merge := n.buildOrder(0, states, receipt.NewMerge(states, bob))
+	outputs, err := receipt.ApplyOrder(merge.id, &merge.request.Order, states)
+	n.requireNoError(err)
+	sale := n.buildTransfers(1, outputs...)
+	n.executeRequests(0, merge.request, sale.request)
+	if _, decided := n.nodes[0].FindDecision(sale.id); decided != state.DecisionExported {
+		t.Errorf("the decision on the sale of the merged receipt is %v, expected it to be exported", decided)
 	}
 }

@@ -160,11 +160,22 @@ func (w *world) submitRandomOrder() {
 	}
 	order := w.addOrder(unsigned, inputs, true)
 	w.watchOrder(order, w.drawPercent(80))
+	if w.minParallelInputs > 0 && w.drawPercent(20) {
+		w.submitWithRival(order, first)
+	}
 	for source := range unsigned.Sources().All() {
 		if w.drawPercent(93) {
 			w.submitOrder(source, order)
 		}
 	}
+}
+
+// submitWithRival puts order in one block with another order that spends contested, probably in another partition.
+func (w *world) submitWithRival(order *knownOrder, contested receipt.State) {
+	unsigned, inputs := w.buildRandomOrder(contested)
+	rival := w.addOrder(unsigned, inputs, true)
+	w.watchOrder(rival, true)
+	w.runBlock(contested.Controller, [][]byte{order.Request.AppendTo(nil), rival.Request.AppendTo(nil)}, nil)
 }
 
 // submitInvalidOrder gives a signed order terms that no rule allows, or a header with wrong issuers, wrong counts or none. A dishonest
