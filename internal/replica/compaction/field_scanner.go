@@ -39,6 +39,16 @@ func (s *fieldScanner) skipVarint() {
 	s.offset++
 }
 
+// skipPrefix reports whether the record continues with prefix, and skips only that.
+func (s *fieldScanner) skipPrefix(prefix string) bool {
+	end := s.offset + len(prefix)
+	if end > s.end || string(s.text[s.offset:end]) != prefix {
+		return false
+	}
+	s.offset = end
+	return true
+}
+
 // readCount returns at most the number of remaining bytes.
 func (s *fieldScanner) readCount() int {
 	count := uint64(s.readByte())

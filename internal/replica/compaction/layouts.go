@@ -17,6 +17,13 @@ const (
 	earlierConfirmExportKind = message.KindAnnouncement + 1
 )
 
+// The markers of terms in the encodings of packages receipt and message.
+const (
+	extendedItemFlag                                 = 0x80
+	termsHaveLock, termsHaveFreeze, termsHaveWarrant = 1, 2, 4
+	termsPrefix, holderMarker                        = "\x7f", "\x80\x80\x04"
+)
+
 func (s *fieldScanner) scanOwnHeader() { s.scanCertifiedHeader((*fieldScanner).scanOpaque) }
 
 func (s *fieldScanner) scanCertifiedHeader(scanHashes func(*fieldScanner, int)) {
@@ -84,10 +91,12 @@ func (s *fieldScanner) scanRequest() {
 		s.skipBytes()      // reference
 		for range s.readCount() {
 			s.skipBytes() // number
-			for range 2*s.readCount() + 1 {
-				s.skipBytes() // attributes, kind
+			for range 2 * s.readCount() {
+				s.skipBytes() // attributes
 			}
-			s.skipVarint() // quantity
+			s.skipPrefix(termsPrefix) // It marks an indivisible lot.
+			s.skipBytes()             // kind
+			s.skipVarint()            // quantity
 			s.scanField(classKey)
 		}
 	default:
@@ -178,7 +187,12 @@ func (s *fieldScanner) scanItemProof(itemCount int) {
 }
 
 func (s *fieldScanner) scanItem(isPartial bool) receipt.ItemType {
-	itemType, inputCount := receipt.ItemType(s.readByte()), s.readCount()
+	typeAndFlag, inputCount := s.readByte(), s.readCount()
+	itemType := receipt.ItemType(typeAndFlag &^ extendedItemFlag)
+	if typeAndFlag&extendedItemFlag != 0 {
+		s.scanTerms()
+		s.scanAuthorizations(inputCount)
+	}
 	if itemType == receipt.Split {
 		for range s.readCount() {
 			s.scanField(classKey)
@@ -199,6 +213,34 @@ func (s *fieldScanner) scanItem(isPartial bool) receipt.ItemType {
 		s.scanField(classKey)
 	}
 	return itemType
+}
+
+func (s *fieldScanner) scanTerms() {
+	flags := s.readByte()
+	if flags&termsHaveLock != 0 {
+		s.scanField(classKey)
+		s.skipFixed(1 + wordBytes) // purpose, expiry
+		s.finishString(s.offset - 1 - wordBytes)
+	}
+	if start := s.offset; flags&termsHaveFreeze != 0 {
+		s.skipBytes()          // reference
+		s.skipFixed(wordBytes) // since
+		s.finishString(start)
+	}
+	if start := s.offset; flags&termsHaveWarrant != 0 {
+		s.skipBytes()
+		s.finishString(start)
+	}
+}
+
+func (s *fieldScanner) scanAuthorizations(inputCount int) {
+	for range inputCount {
+		if receipt.Rule(s.readByte()) != receipt.RuleOwner {
+			for range s.readCount() {
+				s.scanField(classKey)
+			}
+		}
+	}
 }
 
 // scanBacking ends a string that begins at start.
@@ -223,6 +265,9 @@ func (s *fieldScanner) scanVersions() {
 
 func (s *fieldScanner) scanState() {
 	s.scanVersion()
+	if s.skipPrefix(termsPrefix) {
+		s.scanTerms()
+	}
 	kindOffset := s.offset
 	s.skipBytes()
 	s.scanBacking(kindOffset)
@@ -252,9 +297,12 @@ func (s *fieldScanner) scanEvent() {
 			s.scanVersion()
 			s.scanField(classKeyPrefix)
 			s.skipFixed(1) // source
-			for range 3 {
-				s.skipVarint() // source height, first output, output count
+			s.skipVarint() // source height
+			if s.skipPrefix(holderMarker) {
+				s.scanField(classKeyPrefix)
 			}
+			s.skipVarint() // first output
+			s.skipVarint() // output count
 		}
 	case message.EventExported:
 		s.skipFixed(1) // destination

@@ -17,8 +17,6 @@ const (
 	fixedHeaderBytes = wordBytes + 3
 	// modeOffset locates the byte with issuersFlag, which marks a header that ends with its issuers and routing key.
 	modeOffset, issuersFlag = wordBytes + 1, 0x80
-	// itemPrefixBytes has the type, input count and new owner of a transfer.
-	itemPrefixBytes = 2 + keyBytes
 	// stateSuffixBytes has the owner, controller and origin of a state.
 	stateSuffixBytes = keyBytes + 1 + len(receipt.Origin{})
 	// hashedTransferCount keeps the inputs of one batch of hashes in the first-level cache.
@@ -73,10 +71,38 @@ func (t *encodedTransfer) split(order []byte, hasState, ignoresIssuers bool) {
 	}
 	t.header = reader.SliceFrom(0)
 	reader.ReadUint8() // item count
-	t.itemPrefix = reader.ReadFixed(itemPrefixBytes)
+	itemStart := reader.Offset()
+	isExtended := reader.ReadUint8()&extendedItemFlag != 0 && t.namesIssuers
+	reader.ReadUint8() // input count
+	if isExtended {
+		skipExtension(&reader)
+	}
+	reader.ReadFixed(keyBytes) // new owner
+	t.itemPrefix = nil
+	if reader.Err() == nil {
+		t.itemPrefix = reader.SliceFrom(itemStart)
+	}
 	t.input = reader.ReadFixed(reader.Len())
 	if hasState && len(t.input) > idBytes+stateSuffixBytes {
 		t.input, t.state = nil, t.input[1:]
+	}
+}
+
+// skipExtension skips the terms and the authorization of a transfer.
+func skipExtension(reader *codec.Reader) {
+	flags := reader.ReadUint8()
+	if flags&termsHaveLock != 0 {
+		reader.ReadFixed(keyBytes + 1 + wordBytes)
+	}
+	if flags&termsHaveFreeze != 0 {
+		reader.ReadBytes()
+		reader.ReadFixed(wordBytes)
+	}
+	if flags&termsHaveWarrant != 0 {
+		reader.ReadBytes()
+	}
+	if receipt.Rule(reader.ReadUint8()) != receipt.RuleOwner {
+		reader.ReadFixed(keyBytes * reader.ReadCount("signer", 1<<16))
 	}
 }
 

@@ -22,7 +22,7 @@ var lieKinds = slices.Concat(
 // forgeMessages tells one lie. A dishonest ledger also runs the honest rules.
 func (w *world) forgeMessages(liar label.LedgerID) {
 	var forgeries []byzantine.Forgery
-	if w.drawPercent(20) {
+	if w.drawPercent(20) || w.hasTerms && w.drawPercent(50) {
 		forgeries = w.forgeOrder(liar)
 	} else {
 		forgeries = w.buildLie(liar, drawElement(w, lieKinds...)).Messages
@@ -70,10 +70,13 @@ func (w *world) addForgedOrder(order receipt.Order, inputs []receipt.State, isSi
 	return forged
 }
 
-// forgeOrder exports, confirms and settles a new order. Its first input is a spent state, or a forgery under a real
+// forgeOrder exports, confirms and settles a new order. Its first input is a spent or current state, or a forgery under a real
 // ID with real metal or the liar's own. The sources of its other inputs may get the order later.
 func (w *world) forgeOrder(liar label.LedgerID) (forgeries []byzantine.Forgery) {
 	input := w.drawRecentOrder().Inputs[0]
+	if w.hasTerms && len(w.views[liar]) > 0 && w.drawPercent(80) {
+		input = drawElement(w, w.views[liar]...).State
+	}
 	if input.Controller != liar {
 		input.Controller, input.Version = liar, input.Version+w.random.Uint64N(3)
 	}

@@ -32,10 +32,10 @@ type node struct {
 	unresponsive     label.Set
 }
 
-func newNode(id label.LedgerID, genesis *proof.Manifest, memoryBytes, workBytes, minParallelInputs int) *node {
+func newNode(id label.LedgerID, genesis, latest *proof.Manifest, memoryBytes, workBytes, minParallelInputs int) *node {
 	store, runner := table.NewStore(table.Options{}), new(threads.Runner)
 	config := ledger.Config{
-		ID: id, Genesis: genesis, Keyring: proof.NewKeyring(genesis, symbolic.Verifier{}),
+		ID: id, Genesis: genesis, Keyring: proof.NewKeyring(latest, symbolic.Verifier{}),
 		TombstoneMemoryBytes: memoryBytes, ParkedStepMemoryBytes: memoryBytes, PhaseWorkBytes: workBytes,
 		MinParallelInputs: minParallelInputs, RunParallel: runner.RunParallel,
 	}

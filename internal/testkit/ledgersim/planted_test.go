@@ -14,8 +14,10 @@ type plantedBug struct {
 }
 
 const (
-	rulesDirectory = "../../replica/ledger/"
-	clientRules    = "../../clients/tracking/commit.go"
+	rulesDirectory     = "../../replica/ledger/"
+	clientRules        = "../../clients/tracking/commit.go"
+	authorizationRules = "../../../receipt/authorization.go"
+	termsChecks        = "../../../proof/terms.go"
 )
 
 // modelBugs are the faults of experiments/commit-model, except one in scriptedBugs and the nine that concern only its -issuer-decides.
@@ -57,6 +59,20 @@ var ruleBugs = []plantedBug{
 	{"anything_is_reclaimed", soundness.OneController, rulesDirectory + "issuer/retirement.go", " || !r.entry.isStranded(r.Retired) {", " {"},
 }
 
+// termsBugs are bypasses of terms. Those in package receipt are in the function that the source and the issuers share.
+var termsBugs = []plantedBug{
+	{"owner_sells_locked_receipt", soundness.TermsEnforced, authorizationRules, "return !terms.HasLock() && !terms.HasFreeze() &&", "return !terms.HasFreeze() &&"},
+	{"holder_sells_frozen_receipt", soundness.TermsEnforced, authorizationRules, "terms.HasLock() && !terms.HasFreeze(), header", "terms.HasLock(), header"},
+	{"lot_is_split", soundness.TermsEnforced, authorizationRules, "state.Terms.IsIndivisible() && item.Type != Transfer", "false"},
+	{"split_drops_lock", soundness.TermsEnforced, authorizationRules, "case RuleOwner, RuleHolder, RuleExpiredLock:", "case RuleOwner, RuleHolder, RuleExpiredLock, RuleOwnerAndHolder:"},
+	{"lock_expires_early", soundness.TermsEnforced, termsChecks, "if !state.Terms.Lock.IsExpired(now) {", "if false {"},
+	{"notice_period_is_ignored", soundness.TermsEnforced, termsChecks, "< m.GetNoticePeriod():", "< -m.GetNoticePeriod()*100:"},
+	{"issuer_trusts_controller", soundness.TermsEnforced, rulesDirectory + "issuer/step.go", "s.isDeclined = !isAllowed ||", "s.isDeclined ="},
+	{"issuer_accepts_any_separation", soundness.TermsEnforced, rulesDirectory + "issuer/parking.go", "return s.awaitedKey != nil &&", "return false &&"},
+	{"redemption_ignores_terms", soundness.TermsEnforced, rulesDirectory + "issuer/issuance.go", "(request, &holder.State,", "(request, &receipt.State{},"},
+	{"reclaim_drops_terms", "required signers", "../../common/reclaim/replacement.go", " Terms: stranded.Terms,", ""},
+}
+
 // scriptedBugs need the schedules of scripted_test.go. The first is one of the model.
 var scriptedBugs = []plantedBug{
 	{"settle_overrides_veto", soundness.ConditionsEnforced, rulesDirectory + "issuer/statements.go", " || r.step.outline.mode != receipt.ModeFast", ""},
@@ -81,6 +97,14 @@ func TestPlantedBugs(t *testing.T) {
 	}
 	for _, bug := range scriptedBugs {
 		bugs = append(bugs, bug.convert("-skip", "Seed|Planted"))
+	}
+	planted.Run(t, bugs)
+}
+
+func TestPlantedTermsBugs(t *testing.T) {
+	var bugs []planted.Bug
+	for _, bug := range termsBugs {
+		bugs = append(bugs, bug.convert("-run", "^TestTermsSeeds$", "-seeds", "30000", "-expected-failure", string(bug.violates)))
 	}
 	planted.Run(t, bugs)
 }

@@ -63,6 +63,7 @@ func (w *world) observeBlock(id label.LedgerID, events []message.Event, output *
 		switch event.Kind {
 		case message.EventSettled:
 			w.genuineness.RecordSettlement(event.ID)
+			w.countTerms(order)
 			for index, input := range event.Inputs {
 				w.observeCopy(id, &order.Inputs[index], &event.Receipts[input.FirstOutput])
 			}

@@ -34,6 +34,19 @@ func TestSeeds(t *testing.T) {
 		}
 		return
 	}
+	runSeedsFrom(t, *firstSeed)
+}
+
+func TestTermsSeeds(t *testing.T) {
+	coverage := runSeedsFrom(t, sim.FirstTermsSeed+*firstSeed)
+	for _, name := range ruleNames {
+		if coverage["settled_rule."+name] == 0 && !t.Failed() {
+			t.Errorf("no order with the rule %s has settled", name)
+		}
+	}
+}
+
+func runSeedsFrom(t *testing.T, first uint64) sim.Coverage {
 	pattern := regexp.MustCompile(*expectedFailure)
 	runSeed := func(seed uint64, trace io.Writer) (sim.Coverage, error) {
 		coverage, err := RunSeed(seed, trace)
@@ -42,7 +55,7 @@ func TestSeeds(t *testing.T) {
 		}
 		return coverage, err
 	}
-	summary := sim.RunSeeds(runSeed, *firstSeed, *seedCount, *maxFailureCount)
+	summary := sim.RunSeeds(runSeed, first, *seedCount, *maxFailureCount)
 	for _, name := range slices.Sorted(maps.Keys(summary.Coverage)) {
 		if testing.Verbose() {
 			t.Logf("%s %d", name, summary.Coverage[name])
@@ -52,6 +65,7 @@ func TestSeeds(t *testing.T) {
 		t.Error(err)
 	}
 	t.Logf("%d seeds passed, %d failed; replay one with -print-trace -seed SEED", summary.PassedCount, len(summary.Failures))
+	return summary.Coverage
 }
 
 func TestSeedReplaysExactly(t *testing.T) {

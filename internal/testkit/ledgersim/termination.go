@@ -20,6 +20,9 @@ func (w *world) checkTermination() {
 	for _, target := range w.nodes {
 		target.unresponsive = label.Set{}
 	}
+	for id := range allLedgers.All() {
+		w.maybeUpdateManifest(id)
+	}
 	failed := allLedgers.Subtract(w.getHealthyLedgers())
 	// Half of the seeds retire with orders open.
 	if w.drawPercent(50) {
@@ -94,11 +97,11 @@ func (w *world) checkProgress() {
 		}
 		parts := []receipt.State{view.State}
 		if len(view.State.Backing) > 1 {
-			parts = w.runProbe(buildSplitByIssuer(view.State), view.State)
+			parts = w.runSeparationProbe(view.State)
 		}
 		for _, part := range parts {
 			if part.Backing.Issuers().IsSubsetOf(healthy) {
-				w.runProbe(buildOrder(part, w.drawProbeDestination(&part), receipt.ModeConfirmed, receipt.NewTransfer(&part, w.drawOwner())), part)
+				w.runSaleProbe(part)
 			}
 		}
 	}

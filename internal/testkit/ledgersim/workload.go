@@ -46,7 +46,7 @@ func (w *world) issueReceipts() {
 		request := message.Request{Kind: message.RequestIssue}
 		for index := range receiptsPerIssuer {
 			quantity := uint64(1<<unitsPerReceipt-1) << (index * unitsPerReceipt)
-			request.Warrants = append(request.Warrants, message.Warrant{Number: fmt.Sprint(index), Kind: "copper/A", Quantity: quantity, Owner: sim.Owner(0)})
+			request.Warrants = append(request.Warrants, message.Warrant{Number: fmt.Sprint(index), Kind: "copper/A", Quantity: quantity, Owner: sim.Owner(0), IsIndivisible: w.hasTerms && index == 0})
 		}
 		requestID := w.completeRequest(issuer, &request)
 		w.genuineness.RecordIssue(request.ComputeIssuedStates(requestID))
@@ -72,6 +72,14 @@ func (w *world) drawActiveState(ledgers label.Set) (receipt.State, bool) {
 
 // buildRandomOrder adds up to three ACTIVE states to first, of its ledger or of any.
 func (w *world) buildRandomOrder(first receipt.State) (receipt.Order, []receipt.State) {
+	order, inputs := w.buildOwnersOrder(first)
+	if w.hasTerms {
+		sim.TermsGenerator{Random: w.random, Manifest: w.manifest}.AddTerms(&order, inputs, w.nodes[first.Controller].clock)
+	}
+	return order, inputs
+}
+
+func (w *world) buildOwnersOrder(first receipt.State) (receipt.Order, []receipt.State) {
 	inputs, sources := []receipt.State{first}, drawElement(w, allLedgers, allLedgers, label.NewSet(first.Controller))
 	for range 3 {
 		input, found := w.drawActiveState(sources)
@@ -129,12 +137,13 @@ func buildOrder(input receipt.State, destination label.LedgerID, mode receipt.Mo
 func (w *world) addOrder(order receipt.Order, inputs []receipt.State, isSigned bool) *knownOrder {
 	w.requestCount++
 	order.Header.Reference, order.Header.Deadline = fmt.Sprint(w.requestCount), w.nodes[inputs[0].Controller].clock.Add(w.drawDuration(maxOrderLifetime))
+	sim.SetFreezeTimes(&order)
 	request := &message.Request{Kind: message.RequestOrder, Order: order}
 	added := &knownOrder{Order: byzantine.Order{ID: order.ComputeID(prooftest.Network), Request: request, Inputs: inputs}}
-	for _, owner := range order.AppendOwners(nil) {
+	for _, owner := range order.AppendSigners(nil) {
 		signer := symbolic.Signer(owner)
 		if !isSigned {
-			signer = prooftest.Authority
+			signer = symbolic.NewSigner("stranger")
 		}
 		request.Signatures = append(request.Signatures, message.OwnerSignature{Owner: owner, Signature: signer.Sign(added.ID)})
 	}
@@ -212,7 +221,7 @@ func (w *world) cancelOrder(order *knownOrder) {
 	signer := drawElement(w, named, named, named, stranger)
 	request := message.Request{Kind: message.RequestCancel, CancelledOrder: order.Request.Order, Signer: named.PublicKey()}
 	request.OwnerSignature = signer.Sign(w.completeRequest(order.getHeader().Destination, &request))
-	order.mayBeCancelled = order.mayBeCancelled || signer != stranger
+	order.mayBeCancelled = order.mayBeCancelled || signer == prooftest.Authority || signer != stranger && order.Request.Order.HasSigner(signer.PublicKey())
 	w.runRequestBlock(request.Ledger, &request)
 }
 
@@ -228,10 +237,9 @@ func (w *world) runOperatorStep(id label.LedgerID) {
 			Version: w.nodes[id].Policy().Version + 1, RequireConfirmed: w.drawPercent(40), ManualEndorsement: w.drawPercent(30),
 		}})
 	case draw < 7 && len(w.views[id]) > 0:
-		state := drawElement(w, w.views[id]...).State
-		request := message.Request{Kind: message.RequestRedeem, Input: state.AsInput()}
-		request.OwnerSignature = symbolic.Signer(state.Owner).Sign(w.completeRequest(id, &request))
-		w.runRequestBlock(id, &request)
+		w.redeemReceipt(id, drawElement(w, w.views[id]...).State)
+	case draw < 9 && w.hasTerms:
+		w.runAuthorityStep(id)
 	case len(w.views[id]) > 0:
 		request := message.Request{Kind: message.RequestEndorse}
 		for _, view := range w.views[id] {

@@ -51,6 +51,8 @@ type world struct {
 	dropPercent, basketPercent int
 	// With few issuers and owners, receipts return to their sources more often, and more baskets can be fast.
 	issuerCount, ownerCount int
+	// hasTerms adds locks, freezes and indivisible lots to the workload.
+	hasTerms bool
 	observations
 }
 
@@ -66,10 +68,11 @@ func convertPanic(cause any) violation {
 }
 
 // RunSeed runs the schedule of seed, which has seed modulo 3 dishonest ledgers, and crashes
-// or retires up to three ledgers at random steps. An odd seed executes every block in partitions. trace may be nil.
+// or retires up to three ledgers at random steps. An odd seed executes every block in partitions.
+// Receipts get terms from sim.FirstTermsSeed on. trace may be nil.
 func RunSeed(seed uint64, trace io.Writer) (sim.Coverage, error) {
 	return runWorld(seed, trace, func(w *world) {
-		w.minParallelInputs = int(seed % 2)
+		w.minParallelInputs, w.hasTerms = int(seed%2), seed >= sim.FirstTermsSeed
 		w.runRandomSchedule(int(seed % 3))
 	})
 }
@@ -128,9 +131,12 @@ func (w *world) createNodes(policies []proof.Policies, memoryBytes, workBytes in
 		info.Policies = policies[id]
 	}
 	w.manifest.Sign(prooftest.Authority)
+	genesis := w.createGenesis()
+	w.outcomes.RecordManifest(w.manifest)
+	w.genuineness.RecordManifest(w.manifest)
 	w.tracef("the memory limit is %d bytes, and the budget %d", memoryBytes, workBytes)
 	for id := range allLedgers.All() {
-		w.nodes[id] = newNode(id, w.manifest, memoryBytes, workBytes, w.minParallelInputs)
+		w.nodes[id] = newNode(id, genesis, w.manifest, memoryBytes, workBytes, w.minParallelInputs)
 	}
 }
 

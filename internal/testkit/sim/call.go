@@ -79,7 +79,7 @@ func (c *Client) Submit(request message.Request, inputs []receipt.State) *Call {
 		request.OwnerSignature = symbolic.Signer(request.Signer).Sign(call.ID)
 	}
 	request.Signatures = nil
-	for _, owner := range request.Order.AppendOwners(nil) {
+	for _, owner := range request.Order.AppendSigners(nil) {
 		request.Signatures = append(request.Signatures, message.OwnerSignature{Owner: owner, Signature: symbolic.Signer(owner).Sign(call.ID)})
 	}
 	call.Request, call.encoded = request, request.AppendTo(nil)

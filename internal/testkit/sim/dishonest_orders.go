@@ -38,7 +38,7 @@ func (d *dishonestNetwork) createOrder(destination label.LedgerID, states []rece
 
 func (d *dishonestNetwork) signOrder(order *knownOrder) *knownOrder {
 	order.id = order.request.ComputeID(d.Manifest.Network)
-	for _, owner := range order.request.Order.AppendOwners(nil) {
+	for _, owner := range order.request.Order.AppendSigners(nil) {
 		order.request.Signatures = append(order.request.Signatures, message.OwnerSignature{Owner: owner, Signature: symbolic.Signer(owner).Sign(order.id)})
 	}
 	order.isSigned = true
@@ -65,6 +65,7 @@ func (d *dishonestNetwork) drawOrder(destination label.LedgerID, states ...recei
 	if d.drawOneIn(8) {
 		header.Deadline = d.Now().Add(d.DrawDuration(0, 50*time.Millisecond))
 	}
+	d.maybeAddTerms(&order.request.Order, states)
 	order.id = order.request.ComputeID(d.Manifest.Network)
 	return order
 }

@@ -36,6 +36,7 @@ func (s *Simulation) submitIssue(ledger label.LedgerID, count int) *Call {
 	for index := range count {
 		request.Warrants = append(request.Warrants, message.Warrant{
 			Number: fmt.Sprint(len(s.Client.calls), "-", index), Kind: "copper/A", Quantity: 25 * receipt.Tonne, Owner: Owner(0),
+			IsIndivisible: s.options.HasTerms && index%4 == 0,
 		})
 	}
 	return s.Client.Submit(request, nil)

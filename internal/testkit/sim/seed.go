@@ -101,6 +101,7 @@ func enableRecovery(targets []target) {
 func drawOptions(seed uint64) Options {
 	random := rand.New(rand.NewPCG(seed, 1))
 	options := DefaultOptions(seed)
+	options.HasTerms = seed%FirstPartialCheckSeed >= FirstTermsSeed
 	if seed >= FirstLargeBlockSeed {
 		// With the higher threshold, blocks that run in stages alternate with blocks that do not.
 		options.Replica.Consensus.LargeBlockBytes = []int{1, 1, 1 << 10}[seed%3]
@@ -170,6 +171,9 @@ func (t target) injectFault(onHealed func()) {
 		onHealed()
 	})
 }
+
+// FirstTermsSeed starts the seeds whose receipts get terms, also when it is added to the next two constants.
+const FirstTermsSeed = 250_000_000
 
 // FirstPartialCheckSeed starts the seeds in which followers check even the smallest blocks in parts.
 // In two of five, partitions execute those blocks.

@@ -35,6 +35,8 @@ const (
 
 // Options configures a Simulation. Start from DefaultOptions.
 type Options struct {
+	// HasTerms adds locks, freezes and indivisible lots to the random orders.
+	HasTerms    bool
 	Seed        uint64
 	LedgerCount int
 	// Policies are by ledger. Ledgers beyond it have the zero value.
@@ -129,6 +131,9 @@ func New(options Options) *Simulation {
 			info.Replicas[index] = proof.ReplicaInfo{Key: node.Signer.PublicKey(), Address: fmt.Sprintf("ledger%d.invalid:%d", ledger, index+1)}
 		}
 		s.Manifest.Ledgers = append(s.Manifest.Ledgers, info)
+	}
+	if options.HasTerms {
+		s.Manifest.NoticePeriodSeconds = NoticePeriodSeconds
 	}
 	s.Manifest.Sign(AuthoritySigner())
 	s.Client, s.outcomes = newClient(s), soundness.NewOrderChecker(s.Manifest.Network)

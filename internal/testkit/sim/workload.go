@@ -111,6 +111,7 @@ func (w *Workload) submitOrder(states []receipt.State) *Call {
 	lifetime := s.DrawDuration(0, drawElement(s.Random, 200*time.Millisecond, 5*time.Second, 15*time.Second, 15*time.Second))
 	request := s.NewOrder(s.drawLedger(), lifetime, states, w.drawItems(states)...)
 	request.Order.Header.Mode = s.drawMode(&request.Order)
+	s.maybeAddTerms(&request.Order, states)
 	if s.drawOneIn(15) {
 		request.Order.Header.Trusted = s.Ledgers().Subtract(label.NewSet(s.drawLedger()))
 		request.Order.Header.Trusted.Add(request.Order.Header.Destination)
@@ -130,10 +131,10 @@ func (s *Simulation) drawMode(order *receipt.Order) receipt.Mode {
 	return receipt.ModeConfirmed
 }
 
-// maybeScheduleCancel lets a Cancel of an owner race with order.
+// maybeScheduleCancel lets a Cancel of a signer race with order.
 func (s *Simulation) maybeScheduleCancel(order *receipt.Order) {
 	if s.drawOneIn(15) {
-		signer := drawElement(s.Random, order.AppendOwners(nil)...)
+		signer := drawElement(s.Random, order.AppendSigners(nil)...)
 		s.Schedule(s.DrawDuration(0, drawElement(s.Random, 30*time.Millisecond, 3*time.Second)), func() { s.SubmitCancel(order, signer) })
 	}
 }

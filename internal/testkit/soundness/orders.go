@@ -105,9 +105,28 @@ func (c *OrderChecker) RecordOrder(id receipt.OrderID, order *receipt.Order, inp
 		record.issuers = record.issuers.Union(inputs[index].Backing.Issuers())
 	}
 	if len(inputs) == order.InputCount() {
-		record.outputs, _ = receipt.ApplyOrder(id, order, inputs) // An invalid order has no outputs.
+		// An invalid item has no outputs. A dishonest destination can still make the issuers of the other items register those.
+		for index, remaining := 0, inputs; index < len(order.Items); index++ {
+			item := &order.Items[index]
+			record.outputs, remaining = append(record.outputs, record.computeOutputs(index, remaining[:len(item.Inputs)])...), remaining[len(item.Inputs):]
+		}
 	}
 	c.orders, c.byID[id] = append(c.orders, record), record
+}
+
+// computeOutputs returns those of one item. For a merge it ignores the terms, because an issuer
+// that recovers a merge checks only its own inputs. isAuthorizedAt then checks those.
+func (r *orderRecord) computeOutputs(itemIndex int, inputs []receipt.State) []receipt.State {
+	item := r.order.Items[itemIndex]
+	if item.Type == receipt.Merge {
+		inputs = slices.Clone(inputs)
+		for index := range inputs {
+			inputs[index].Terms = nil
+		}
+		item = receipt.NewMerge(inputs, item.Owner)
+	}
+	outputs, _ := receipt.ApplyItem(nil, r.id, &r.order.Header, itemIndex, &item, inputs)
+	return outputs
 }
 
 // IsPersisted reports whether an honest destination has settled the order.
@@ -234,7 +253,7 @@ func (c *OrderChecker) isAuthorizedAt(issuer label.LedgerID, record *orderRecord
 	inputs := record.inputs
 	for index := range record.order.Items {
 		item := &record.order.Items[index]
-		outputs, _ := receipt.ApplyItem(nil, record.id, &record.order.Header, index, item, inputs[:len(item.Inputs)]) // An invalid item has none.
+		outputs := record.computeOutputs(index, inputs[:len(item.Inputs)])
 		for _, input := range inputs[:len(item.Inputs)] {
 			if input.Backing.Contains(issuer) && !c.hasRequiredSigners(record.order, item, &input, outputs, now) {
 				return false

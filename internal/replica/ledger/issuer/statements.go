@@ -44,7 +44,8 @@ func (r *Rules) HandleStatement(statement *block.Message) {
 	for sources := range slices.Chunk(prepareSteps(statement)) {
 		switch {
 		case !r.selectStep(statement, sources):
-			if sources[0].Err != nil {
+			// An invalid step of other issuers' metal is theirs to decline. This one may confirm its own.
+			if sources[0].Err != nil && sources[0].States[0].Backing.Contains(r.ID) {
 				cause.Reason = message.ReasonIssuerDeclined
 			}
 		case r.applyStep(&r.step):
