@@ -55,7 +55,5 @@ func TestSalesWithTermsCompressLikeOthers(t *testing.T) {
 	limitBytes := measure(nil) + 3*saleCount
 	if actual := measure(&receipt.Terms{Lock: receipt.Lock{Holder: sha256.Sum256(nil), Purpose: receipt.PurposeDelivery}, Warrant: "W-1"}); actual > limitBytes {
 		t.Errorf("the frame has %d bytes, expected at most %d", actual, limitBytes)
-	} else {
-		t.Logf("%d bytes, limit %d", actual, limitBytes)
 	}
 }

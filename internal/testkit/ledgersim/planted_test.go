@@ -95,16 +95,13 @@ func TestPlantedBugs(t *testing.T) {
 	for _, bug := range append(modelBugs, ruleBugs...) {
 		bugs = append(bugs, bug.convert("-run", "^TestSeeds$", "-seeds", "30000", "-expected-failure", string(bug.violates)))
 	}
+	for _, bug := range termsBugs {
+		converted := bug.convert("-run", "^TestTermsSeeds$", "-seeds", "30000", "-expected-failure", string(bug.violates))
+		converted.Name = "terms_" + bug.name
+		bugs = append(bugs, converted)
+	}
 	for _, bug := range scriptedBugs {
 		bugs = append(bugs, bug.convert("-skip", "Seed|Planted"))
-	}
-	planted.Run(t, bugs)
-}
-
-func TestPlantedTermsBugs(t *testing.T) {
-	var bugs []planted.Bug
-	for _, bug := range termsBugs {
-		bugs = append(bugs, bug.convert("-run", "^TestTermsSeeds$", "-seeds", "30000", "-expected-failure", string(bug.violates)))
 	}
 	planted.Run(t, bugs)
 }
