@@ -16,6 +16,9 @@ type KindTotal struct {
 	// The suspect part is tainted or disputed.
 	SuspectCount    int    `json:"suspect_count"`
 	SuspectQuantity string `json:"suspect_quantity"`
+	// A receipt can be both locked and frozen. An expired lock counts until an order clears it.
+	LockedQuantity string `json:"locked_quantity"`
+	FrozenQuantity string `json:"frozen_quantity"`
 }
 
 func isSuspect(view *message.ReceiptView) bool {
@@ -44,15 +47,22 @@ func SumByKind(views []*message.ReceiptView) []KindTotal {
 	totals := []KindTotal{}
 	for _, kind := range slices.Sorted(maps.Keys(viewsByKind)) {
 		total := KindTotal{Kind: kind, ReceiptCount: len(viewsByKind[kind])}
-		var sum, suspectSum, quantity big.Int
+		var sum, suspectSum, lockedSum, frozenSum, quantity big.Int
 		for _, view := range viewsByKind[kind] {
 			sum.Add(&sum, quantity.SetUint64(view.State.Backing.Total()))
 			if isSuspect(view) {
 				total.SuspectCount++
 				suspectSum.Add(&suspectSum, &quantity)
 			}
+			if view.State.Terms.HasLock() {
+				lockedSum.Add(&lockedSum, &quantity)
+			}
+			if view.State.Terms.HasFreeze() {
+				frozenSum.Add(&frozenSum, &quantity)
+			}
 		}
 		total.Quantity, total.SuspectQuantity = sum.String(), suspectSum.String()
+		total.LockedQuantity, total.FrozenQuantity = lockedSum.String(), frozenSum.String()
 		totals = append(totals, total)
 	}
 	return totals

@@ -91,5 +91,7 @@ func (g *gateway) authenticateRequest(request *http.Request) (*call, error) {
 func parseScope(request *http.Request) (client.Owner, label.Set, error) {
 	current := getCall(request)
 	owner, ledgers, err := current.wallet.ParseScope(request.Context(), request.PathValue("owner"), getLedgerParameter(request))
-	return owner, ledgers, cmp.Or(err, current.limits.checkKeys(owner.PublicKey))
+	var parameterError error
+	owner.AsHolder, parameterError = parseBoolean(request, "as_holder")
+	return owner, ledgers, cmp.Or(parameterError, err, current.limits.checkKeys(owner.PublicKey))
 }

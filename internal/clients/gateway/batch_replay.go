@@ -63,6 +63,9 @@ func (b *batchCall) findStoredOutputs(ctx context.Context, trade *tradefile.Trad
 	if request.Kind == message.RequestOrder {
 		outputs, err = receipt.ApplyOrder(request.ID, &request.Order, request.InputStates)
 	}
+	if errors.Is(err, receipt.ErrUnauthorized) {
+		return nil, nil // The trade is refused for the terms of an input.
+	}
 	for _, output := range outputs {
 		ids = append(ids, output.ID)
 	}

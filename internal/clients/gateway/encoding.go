@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -54,6 +53,9 @@ func describeError(err error) (status int, details errorDetails) {
 			break
 		}
 	}
+	if _, isExcluded := errors.AsType[*client.TermsError](err); isExcluded {
+		status, details.Code = http.StatusConflict, "excluded_by_terms"
+	}
 	outage, _ := errors.AsType[outageError](err)
 	details.UnavailableLedgers = outage.ledgers
 	return status, details
@@ -75,9 +77,18 @@ func writeError(response http.ResponseWriter, err error) {
 }
 
 func selectStatus(result any) int {
-	single, _ := result.(display.Outcome)
-	many, _ := result.(display.Endorsements)
-	switch cmp.Or(single.Outcome, many.Outcome) {
+	var outcome string
+	switch typed := result.(type) {
+	case display.Outcome:
+		outcome = typed.Outcome
+	case display.Endorsements:
+		outcome = typed.Outcome
+	case display.BatchOutcome:
+		outcome = typed.Outcome.Outcome
+	case display.OwnerFreeze:
+		outcome = typed.Outcome.Outcome
+	}
+	switch outcome {
 	case client.Pending.String():
 		return http.StatusAccepted
 	case client.Refused.String():

@@ -34,6 +34,13 @@ func (g *gateway) listEndpoints() map[string]endpoint {
 		"POST /v1/redeem":   {g.submitOperation(func() wallet.Operation { return new(wallet.Redeem) }), mayWrite, ""},
 		"POST /v1/endorse":  {g.submitOperation(func() wallet.Operation { return new(wallet.Endorse) }), mayWrite, ""},
 
+		"POST /v1/lock":                  {g.changeTerms(func() wallet.BatchOperation { return new(wallet.Lock) }), mayWrite, ""},
+		"POST /v1/unlock":                {g.changeTerms(func() wallet.BatchOperation { return new(wallet.Unlock) }), mayWrite, ""},
+		"POST /v1/freeze":                {g.changeTerms(func() wallet.BatchOperation { return new(wallet.Freeze) }), mayWrite, ""},
+		"POST /v1/unfreeze":              {g.changeTerms(func() wallet.BatchOperation { return new(wallet.Unfreeze) }), mayWrite, ""},
+		"POST /v1/reassign":              {g.changeTerms(func() wallet.BatchOperation { return new(wallet.Reassign) }), mayWrite, ""},
+		"POST /v1/owners/{owner}/freeze": {g.freezeOwner, mayWrite | mayAccessAllOwners, ""},
+
 		"POST /v1/endorsements": {g.endorseReceipts, mayWrite, ""},
 		"POST /v1/batch":        {g.parseBatch, mayWrite, "encoding decimal literal_numbers"},
 
@@ -54,8 +61,8 @@ func (g *gateway) listEndpoints() map[string]endpoint {
 		"GET /v1/receipts/{id}/proof":     {g.exportProof, mayRead, "ledger"},
 		"POST /v1/proofs/verify":          {g.verifyProof, mayRead, ""},
 		"GET /v1/warrants":                {g.findWarrant, mayAccessAllOwners, "number"},
-		"GET /v1/owners/{owner}/holdings": {g.listHoldings, mayRead, "ledger limit cursor suspect_first"},
-		"GET /v1/owners/{owner}/events":   {g.readFeed, mayRead, "ledger limit cursor wait"},
+		"GET /v1/owners/{owner}/holdings": {g.listHoldings, mayRead, "ledger limit cursor suspect_first as_holder"},
+		"GET /v1/owners/{owner}/events":   {g.readFeed, mayRead, "ledger limit cursor wait as_holder"},
 
 		"GET /v1/network":                   {g.getNetwork, mayRead, ""},
 		"GET /v1/status":                    {g.getStatus, mayRead, "min_age"},

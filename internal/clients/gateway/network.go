@@ -37,7 +37,9 @@ func (g *gateway) getNetwork(request *http.Request) (any, error) {
 		})
 	}
 	group.Wait()
-	return map[string]any{"network": manifest.Network, "manifest_version": manifest.Version, "ledgers": ledgers}, nil
+	return map[string]any{
+		"network": manifest.Network, "manifest_version": manifest.Version, "ledgers": ledgers, "notice_period_seconds": int64(manifest.GetNoticePeriod().Seconds()),
+	}, nil
 }
 
 func (g *gateway) getStatus(request *http.Request) (any, error) {

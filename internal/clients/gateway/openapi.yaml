@@ -27,7 +27,7 @@ paths:
   /v1/transfer:
     post:
       operationId: transfer
-      summary: Move receipts to a ledger or an owner, all or none.
+      summary: Move receipts to a ledger or an owner, all or none. The holder of a lock signs instead of the owner, which clears the lock.
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Timeout"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Transfer"}}}}
       responses:
@@ -60,7 +60,7 @@ paths:
   /v1/redeem:
     post:
       operationId: redeem
-      summary: Redeem a receipt at its only issuer. Needs the keys of the owner and of that operator; with createOrder they sign separately.
+      summary: Redeem a receipt at its only issuer. Needs the keys of the owner, of that operator and of a lock's holder; with createOrder they sign separately.
       parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Timeout"}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Redeem"}}}}
       responses:
@@ -78,6 +78,71 @@ paths:
         "200": {$ref: "#/components/responses/Saved"}
         "202": {$ref: "#/components/responses/Pending"}
         "409": {$ref: "#/components/responses/Conflict"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/lock:
+    post:
+      operationId: lock
+      summary: Give a holder the control of receipts. Their owners sign and keep the title.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Timeout"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NewLock"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/AllSaved"}
+        "202": {$ref: "#/components/responses/SomePending"}
+        "409": {$ref: "#/components/responses/SomeRefused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/unlock:
+    post:
+      operationId: unlock
+      summary: End the locks of receipts. Needs the key of the holder or, after the expiry, of the owner.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Timeout"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Selection"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/AllSaved"}
+        "202": {$ref: "#/components/responses/SomePending"}
+        "409": {$ref: "#/components/responses/SomeRefused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/freeze:
+    post:
+      operationId: freeze
+      summary: Freeze receipts. Needs the key of the authority.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Timeout"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NewFreeze"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/AllSaved"}
+        "202": {$ref: "#/components/responses/SomePending"}
+        "409": {$ref: "#/components/responses/SomeRefused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/unfreeze:
+    post:
+      operationId: unfreeze
+      summary: End the freezes of receipts. Needs the key of the authority.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Timeout"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Selection"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/AllSaved"}
+        "202": {$ref: "#/components/responses/SomePending"}
+        "409": {$ref: "#/components/responses/SomeRefused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/reassign:
+    post:
+      operationId: reassign
+      summary: Give frozen receipts to another owner after the notice period. Needs the keys of the authority and of each issuer's operator; with createOrder they sign separately.
+      parameters: [{$ref: "#/components/parameters/IdempotencyKey"}, {$ref: "#/components/parameters/Timeout"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Reassignment"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/AllSaved"}
+        "202": {$ref: "#/components/responses/SomePending"}
+        "409": {$ref: "#/components/responses/SomeRefused"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/owners/{owner}/freeze:
+    post:
+      operationId: freezeOwner
+      summary: Suspend an owner, cancel its open orders and freeze all that it holds. Needs the key of the authority and an auditor's certificate. It is safe to repeat.
+      parameters: [{$ref: "#/components/parameters/Owner"}, {$ref: "#/components/parameters/Timeout"}]
+      requestBody: {required: true, content: {application/json: {schema: {allOf: [{$ref: "#/components/schemas/Terms"}], required: [reference]}}}}
+      responses:
+        "200": {description: All that the owner holds is frozen., content: {application/json: {schema: {$ref: "#/components/schemas/OwnerFreeze"}}}}
+        "202": {description: The freeze is incomplete. Repeat the request., content: {application/json: {schema: {$ref: "#/components/schemas/OwnerFreeze"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/endorsements:
     post:
@@ -181,7 +246,7 @@ paths:
   /v1/orders/sign:
     post:
       operationId: signOrder
-      summary: Add one owner's or operator's signature to an order file.
+      summary: Add one signature to an order file.
       parameters: [{name: key, in: query, description: Required if the token has several keys and the order changes an owner or needs several of them., schema: {$ref: "#/components/schemas/OwnerName"}}]
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/File"}}}}
       responses:
@@ -291,6 +356,7 @@ paths:
       summary: List an owner's live receipts. All pages come from one listing, which has each receipt once even if it moves.
       parameters:
         - {$ref: "#/components/parameters/Owner"}
+        - {$ref: "#/components/parameters/AsHolder"}
         - {name: suspect_first, in: query, description: List tainted and disputed receipts first., schema: {type: boolean, default: false}}
         - {$ref: "#/components/parameters/Ledger"}
         - {$ref: "#/components/parameters/Limit"}
@@ -308,6 +374,7 @@ paths:
       summary: Follow an owner's events. Each event is delivered once per chain of cursors, also across gateway restarts.
       parameters:
         - {$ref: "#/components/parameters/Owner"}
+        - {$ref: "#/components/parameters/AsHolder"}
         - {$ref: "#/components/parameters/Ledger"}
         - {$ref: "#/components/parameters/Timeout"}
         - {name: cursor, in: query, description: 'A next_cursor, or "now". Omit it to start at the first block.', schema: {type: string}}
@@ -418,6 +485,7 @@ components:
       schema: {type: string, minLength: 1}
     Fast: {name: fast, in: query, description: "If the order's mode is fast, do not wait for its issuer. The outcome then has depends_on.", schema: {type: boolean, default: false}}
     CancelKey: {name: key, in: query, description: "The key that signs. The default is the first of the order's signers that the token may sign for, or else the authority.", schema: {$ref: "#/components/schemas/OwnerName"}}
+    AsHolder: {name: as_holder, in: query, description: Select the receipts that are locked to this key instead of those that it owns., schema: {type: boolean, default: false}}
     FailFast: {name: fail_fast, in: query, description: Do not wait for a ledger that is down., schema: {type: boolean, default: false}}
     Timeout: {name: timeout, in: query, description: How long to wait. The default is 45s and the limit 5m., schema: {$ref: "#/components/schemas/Duration"}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
@@ -431,8 +499,13 @@ components:
     Saved: {description: SAVED. A quorum of the destination has persisted the order., content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}}
     Pending: {description: PENDING. The order can still be saved. Ask again with order_id., content: {application/json: {schema: {$ref: "#/components/schemas/Outcome"}}}}
     Conflict:
-      description: REFUSED, which is final, or the error duplicate_receipt.
+      description: REFUSED, which is final, or an error.
       content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Outcome"}, {$ref: "#/components/schemas/Error"}]}}}
+    AllSaved: {description: Every order is SAVED., content: {application/json: {schema: {$ref: "#/components/schemas/Outcomes"}}}}
+    SomePending: {description: An order is PENDING. Repeat the request with the same idempotency key., content: {application/json: {schema: {$ref: "#/components/schemas/Outcomes"}}}}
+    SomeRefused:
+      description: An order is REFUSED and none is PENDING, or an error.
+      content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Outcomes"}, {$ref: "#/components/schemas/Error"}]}}}
     Error: {description: An error. It never decides an order., content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}}
 
   schemas:
@@ -485,6 +558,7 @@ components:
         quantity: {$ref: "#/components/schemas/Mass"}
         warrant: {type: string, description: The warrant number. A ledger issues each one once.}
         attributes: {type: object, additionalProperties: {type: string}}
+        indivisible: {type: boolean, description: "The lot can never be split or merged, and keeps its warrant number."}
     Transfer:
       type: object
       allOf: [{$ref: "#/components/schemas/OrderTerms"}]
@@ -511,11 +585,47 @@ components:
     Redeem:
       type: object
       allOf: [{$ref: "#/components/schemas/ReceiptOperation"}, {$ref: "#/components/schemas/Preconditions"}]
+    ReceiptIDs: {type: array, minItems: 1, items: {$ref: "#/components/schemas/ReceiptID"}}
+    Selection:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Terms"}, {$ref: "#/components/schemas/Preconditions"}]
+      required: [receipts]
+      properties:
+        receipts: {$ref: "#/components/schemas/ReceiptIDs", maxItems: 65536, description: "They stay at their ledgers. Each ledger and each 1,024 receipts take one order."}
+        from_ledger: {$ref: "#/components/schemas/LedgerName", description: The controller of all receipts. Without it every ledger is searched.}
+    Purpose: {enum: [pledge, delivery, load-out]}
+    LockTerms:
+      type: object
+      properties:
+        holder: {$ref: "#/components/schemas/OwnerName"}
+        purpose: {$ref: "#/components/schemas/Purpose"}
+        expires: {type: string, examples: [12h, 90d], description: A duration from now. Without it the lock lasts until its holder ends it.}
+    NewLock:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Selection"}, {$ref: "#/components/schemas/LockTerms"}]
+      required: [holder, purpose]
+      properties:
+        allow_tainted: {type: boolean, description: Accept tainted and disputed receipts.}
+    NewFreeze: {type: object, allOf: [{$ref: "#/components/schemas/Selection"}], required: [reference], description: Every reader of the receipts sees the reference.}
+    Reassignment:
+      type: object
+      allOf: [{$ref: "#/components/schemas/Selection"}]
+      required: [to_owner]
+      properties:
+        to_owner: {$ref: "#/components/schemas/OwnerName"}
     Draft:
       type: object
-      allOf: [{$ref: "#/components/schemas/OrderTerms"}]
-      description: Has either to_ledger and transfers, or redeem.
+      allOf: [{$ref: "#/components/schemas/OrderTerms"}, {$ref: "#/components/schemas/LockTerms"}]
+      description: Has one of transfers with to_ledger, redeem, split with quantities, lock with holder and purpose, unlock, freeze with reference, unfreeze, and reassign with to_owner. The receipts of the last five are at one ledger.
       properties:
+        split: {$ref: "#/components/schemas/ReceiptID"}
+        quantities: {type: array, items: {$ref: "#/components/schemas/Mass"}}
+        lock: {$ref: "#/components/schemas/ReceiptIDs"}
+        unlock: {$ref: "#/components/schemas/ReceiptIDs"}
+        freeze: {$ref: "#/components/schemas/ReceiptIDs"}
+        unfreeze: {$ref: "#/components/schemas/ReceiptIDs"}
+        reassign: {$ref: "#/components/schemas/ReceiptIDs"}
+        to_owner: {$ref: "#/components/schemas/OwnerName"}
         redeem: {$ref: "#/components/schemas/ReceiptID"}
         to_ledger: {$ref: "#/components/schemas/LedgerName"}
         transfers: {type: array, items: {$ref: "#/components/schemas/DraftTransfer"}}
@@ -563,6 +673,33 @@ components:
         destination_retired: {type: boolean, description: "The destination is retired, and the issuers have given this outcome. The retirement gives the new owners of a SAVED order their metal."}
         reason: {type: string, description: "For REFUSED: a stable identifier, a colon and an explanation."}
         receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
+    Outcomes:
+      description: The outcome of the first PENDING order, or else of the first REFUSED one, or else of the first. receipts has the outputs of all saved orders.
+      allOf: [{$ref: "#/components/schemas/Outcome"}]
+      required: [orders]
+      properties:
+        orders:
+          type: array
+          items:
+            type: object
+            required: [outcome, order_id, reason, ledger, receipt_ids]
+            properties:
+              outcome: {enum: [SAVED, REFUSED, PENDING]}
+              order_id: {$ref: "#/components/schemas/OrderID"}
+              reason: {type: string}
+              ledger: {$ref: "#/components/schemas/Ledger"}
+              receipt_ids: {$ref: "#/components/schemas/ReceiptIDs"}
+    OwnerFreeze:
+      description: receipts has all frozen receipts of the owner.
+      allOf: [{$ref: "#/components/schemas/Outcomes"}]
+      required: [unreached, unavailable_ledgers, suspended_until]
+      properties:
+        unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
+        suspended_until: {$ref: "#/components/schemas/Time", description: The ledgers refuse the owner's own orders until then.}
+        unreached:
+          type: array
+          description: The receipts that the request saw and did not freeze. A spent one went in an order that had already settled.
+          items: {type: object, required: [id, spent, reason], properties: {id: {$ref: "#/components/schemas/ReceiptID"}, spent: {type: boolean}, reason: {type: string}}}
     ProvenTrade:
       allOf: [{$ref: "#/components/schemas/Outcome"}]
       required: [order, certified_by, height, settled_at]
@@ -578,7 +715,7 @@ components:
       required: [id, op]
       properties:
         id: {type: string, maxLength: 256, description: The trade's idempotency key.}
-        op: {enum: [issue, transfer, merge, split, redeem, endorse]}
+        op: {enum: [issue, transfer, merge, split, redeem, endorse, lock, unlock, freeze, unfreeze, reassign]}
     BatchLine:
       oneOf:
         - {$ref: "#/components/schemas/TradeResult"}
@@ -644,8 +781,28 @@ components:
       properties:
         number: {type: string}
         attributes: {type: array, items: {$ref: "#/components/schemas/Attribute"}}
+    ReceiptTerms:
+      type: object
+      description: Each field is absent unless it applies.
+      properties:
+        lock:
+          type: object
+          description: The holder signs instead of the owner. An expired lock stays until the next order.
+          required: [holder, holder_address, purpose, expires_at]
+          properties:
+            holder: {$ref: "#/components/schemas/PublicKey"}
+            holder_address: {$ref: "#/components/schemas/Address"}
+            purpose: {$ref: "#/components/schemas/Purpose"}
+            expires_at: {type: [string, "null"], format: date-time}
+        freeze:
+          type: object
+          description: Nobody can sell the receipt. The notice period runs from since.
+          required: [reference, since]
+          properties: {reference: {type: string}, since: {$ref: "#/components/schemas/Time"}}
+        indivisible: {type: boolean}
     Receipt:
       type: object
+      allOf: [{$ref: "#/components/schemas/ReceiptTerms"}]
       required: [id, version, status, kind, quantity, backing, owner, controller, confirmed, label, tainted_by, disputed_by]
       properties:
         id: {$ref: "#/components/schemas/ReceiptID"}
@@ -746,13 +903,15 @@ components:
     KindTotal:
       type: object
       description: The suspect part is tainted or disputed.
-      required: [kind, receipt_count, quantity, suspect_count, suspect_quantity]
+      required: [kind, receipt_count, quantity, suspect_count, suspect_quantity, locked_quantity, frozen_quantity]
       properties:
         kind: {type: string}
         receipt_count: {type: integer}
         quantity: {$ref: "#/components/schemas/Milligrams"}
         suspect_count: {type: integer}
         suspect_quantity: {$ref: "#/components/schemas/Milligrams"}
+        locked_quantity: {$ref: "#/components/schemas/Milligrams"}
+        frozen_quantity: {$ref: "#/components/schemas/Milligrams"}
     HoldingsPage:
       type: object
       required: [receipts, receipt_count, totals_by_kind, unavailable_ledgers, taint_unverified, next_cursor]
@@ -809,6 +968,7 @@ components:
         next_cursor: {$ref: "#/components/schemas/NextCursor"}
     State:
       type: object
+      allOf: [{$ref: "#/components/schemas/ReceiptTerms"}]
       required: [id, version, kind, backing, owner, controller, origin]
       properties:
         id: {$ref: "#/components/schemas/ReceiptID"}
@@ -818,11 +978,14 @@ components:
         owner: {$ref: "#/components/schemas/PublicKey"}
         controller: {$ref: "#/components/schemas/Ledger"}
         origin: {type: string}
+        owner_address: {$ref: "#/components/schemas/Address"}
+        terms: {type: object, description: The terms as they are signed., properties: {warrant: {type: string, description: The number of an indivisible lot.}}}
     OrderItem:
       type: object
       required: [type, inputs, outputs]
       properties:
         type: {enum: [transfer, merge, split, redeem]}
+        change: {enum: [lock, unlock, holder-transfer, freeze, unfreeze, reassign], description: What a transfer does to the terms.}
         inputs: {type: array, items: {$ref: "#/components/schemas/State"}}
         outputs: {type: array, items: {$ref: "#/components/schemas/State"}}
     Order:
@@ -842,8 +1005,18 @@ components:
         missing_signers: {type: array, items: {$ref: "#/components/schemas/PublicKey"}}
     DescribedOrder:
       type: object
-      required: [order, file]
+      required: [order, signers, file]
       properties:
+        signers:
+          type: array
+          items:
+            type: object
+            required: [public_key, address, role, signed]
+            properties:
+              public_key: {$ref: "#/components/schemas/PublicKey"}
+              address: {$ref: "#/components/schemas/Address"}
+              role: {type: string, description: For people.}
+              signed: {type: boolean}
         order: {$ref: "#/components/schemas/Order"}
         file: {$ref: "#/components/schemas/File"}
     LedgerInfo:
@@ -865,8 +1038,9 @@ components:
         accepted_sources: {$ref: "#/components/schemas/Ledgers"}
     Network:
       type: object
-      required: [network, manifest_version, ledgers]
+      required: [network, manifest_version, notice_period_seconds, ledgers]
       properties:
+        notice_period_seconds: {type: integer, description: How long a receipt is frozen before it can be reassigned.}
         network: {type: string}
         manifest_version: {type: integer}
         ledgers: {type: array, items: {$ref: "#/components/schemas/LedgerInfo"}}
@@ -964,6 +1138,7 @@ components:
         quantity: {$ref: "#/components/schemas/Milligrams"}
     ExposedReceipt:
       type: object
+      allOf: [{$ref: "#/components/schemas/ReceiptTerms"}]
       required: [id, class, kind, quantity, owner, controller]
       properties:
         id: {$ref: "#/components/schemas/ReceiptID"}

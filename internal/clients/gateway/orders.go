@@ -26,24 +26,37 @@ func (g *gateway) submitOperation(newOperation func() wallet.Operation) handler 
 			}
 			return current.buildRoutableRequest(ctx, operation)
 		}
-		keys := request.Header.Values("Idempotency-Key")
-		if len(keys) == 0 {
+		keyed, err := parseKeyedOperation(request, newOperation())
+		if err != nil {
+			return nil, err
+		}
+		if keyed == nil {
 			signed, err := build()
 			if err != nil {
 				return nil, err
 			}
 			return g.submitSigned(ctx, signed)
 		}
-		if len(keys) > 1 {
-			return nil, wallet.NewInputError("header Idempotency-Key is given %d times, expected once", len(keys))
-		}
-		fingerprint, err := computeFingerprint(request.URL.Path, current.body, newOperation())
-		if err != nil {
-			return nil, wallet.NewInputError("body: %w", err)
-		}
-		outcome, _, err := g.settler.settleOnce(ctx, &keyedOperation{header: keys[0], fingerprint: fingerprint, limits: &current.limits, build: build})
+		keyed.build = build
+		outcome, _, err := g.settler.settleOnce(ctx, keyed)
 		return g.describeOutcome(ctx, &outcome), err
 	}
+}
+
+// parseKeyedOperation returns nil for a request without an idempotency key. It decodes the body into the empty operation, and sets no build function.
+func parseKeyedOperation(request *http.Request, operation wallet.Operation) (*keyedOperation, error) {
+	keys, current := request.Header.Values("Idempotency-Key"), getCall(request)
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	if len(keys) > 1 {
+		return nil, wallet.NewInputError("header Idempotency-Key is given %d times, expected once", len(keys))
+	}
+	fingerprint, err := computeFingerprint(request.URL.Path, current.body, operation)
+	if err != nil {
+		return nil, wallet.NewInputError("body: %w", err)
+	}
+	return &keyedOperation{header: keys[0], fingerprint: fingerprint, limits: &current.limits}, nil
 }
 
 func (g *gateway) issueWarrant(request *http.Request) (any, error) {
@@ -150,7 +163,7 @@ func (g *gateway) readOrderFile(request *http.Request) (*client.Request, error) 
 	return order, nil
 }
 
-// describeOrder returns the terms and the file of order, unless err is set.
+// describeOrder returns the terms, the signers and the file of order, unless err is set.
 func (g *gateway) describeOrder(order *client.Request, err error) (any, error) {
 	if err != nil {
 		return nil, err
@@ -160,5 +173,5 @@ func (g *gateway) describeOrder(order *client.Request, err error) (any, error) {
 		return nil, err
 	}
 	file, err := client.EncodeOrderFile(g.client.Network(), order)
-	return map[string]any{"order": terms, "file": json.RawMessage(file)}, err
+	return map[string]any{"order": terms, "signers": display.NewSigners(g.client.Manifest(), order), "file": json.RawMessage(file)}, err
 }

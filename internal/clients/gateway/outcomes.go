@@ -57,6 +57,7 @@ func (s *settler) sendRequest(ctx context.Context, request *client.Request, isSt
 		close(done)
 	})
 	<-done
+	request.ExplainRefusal(s.client.Manifest(), &outcome)
 	return outcome, err
 }
 

@@ -49,7 +49,7 @@ type keyedOperation struct {
 
 // binding is the request that an idempotency key stands for.
 type binding struct {
-	// key is empty for a file of format version 1.
+	// key is empty for a file of format version 1, and for a request that has no key.
 	key     string
 	record  orderstore.Record
 	request *client.Request
@@ -61,8 +61,17 @@ type binding struct {
 // An expired request is never replaced, because its refusal is visible in feeds and to every client that has its ID.
 func (s *settler) settleOnce(ctx context.Context, operation *keyedOperation) (outcome client.Outcome, isReplayed bool, err error) {
 	bound, err := s.bindKey(ctx, operation)
-	if err := cmp.Or(operation.limits.checkRevocation(), err); err != nil {
-		return client.Outcome{}, false, err
+	if err != nil {
+		return client.Outcome{}, false, cmp.Or(operation.limits.checkRevocation(), err)
+	}
+	outcome, err = s.settleBinding(ctx, bound, operation.limits)
+	return outcome, bound.isReplayed, err
+}
+
+// settleBinding returns the stored outcome of bound, or else sends its request.
+func (s *settler) settleBinding(ctx context.Context, bound *binding, limits *TokenLimits) (outcome client.Outcome, err error) {
+	if err := limits.checkRevocation(); err != nil {
+		return outcome, err
 	}
 	if bound.isReplayed {
 		s.maybeLoadProofFile(ctx, &bound.record, bound.request)
@@ -71,7 +80,7 @@ func (s *settler) settleOnce(ctx context.Context, operation *keyedOperation) (ou
 	if err == nil && outcome.Status == client.Pending {
 		outcome, err = s.submitRequest(ctx, bound.request, bound.key != "")
 	}
-	return outcome, bound.isReplayed, err
+	return outcome, err
 }
 
 func (s *settler) bindKey(ctx context.Context, operation *keyedOperation) (*binding, error) {

@@ -16,7 +16,7 @@ var (
 )
 
 func isBooleanField(name string) bool {
-	return name == "fast" || name == "confirmed" || name == "allow_tainted" || name == "by_issuer"
+	return name == "fast" || name == "confirmed" || name == "allow_tainted" || name == "by_issuer" || name == "indivisible"
 }
 
 func isQuantityField(name string) bool { return name == "quantity" || name == "quantities" }

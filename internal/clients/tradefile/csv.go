@@ -18,7 +18,7 @@ const notePrefix = "note"
 var (
 	// columns are the fields of the JSON form, except that receipts also stands for receipt.
 	columns = strings.Fields("id op receipts from_owner to_owner from_ledger to_ledger quantities trust ledger owner kind quantity warrant " +
-		"expected_version deadline reference fast confirmed allow_tainted by_issuer")
+		"expected_version deadline reference fast confirmed allow_tainted by_issuer indivisible holder purpose expires")
 	schema     = spreadsheet.Schema{Required: []string{"id", "op"}, ErrEncoding: errEncoding, IsTruncatable: isTruncatable, IsDataRow: isDataRow}
 	fieldNamer = strings.NewReplacer(" ", "_", "-", "_")
 	// inputPattern finds a receipt ID, or the name of a trade's output.
@@ -103,7 +103,7 @@ func (c *rowConverter) collectFields(names []string, row spreadsheet.Row) (field
 func (c *rowConverter) convertRow(names []string, op string, fields []field) (_ []byte, err error) {
 	object := map[string]any{"op": op}
 	for _, current := range fields {
-		if current.name == "receipts" && op != "transfer" && op != "merge" {
+		if current.name == "receipts" && (op == "split" || op == "redeem" || op == "endorse") {
 			current.name = "receipt"
 		}
 		object[current.name], err = c.convertCell(current.name, current.cell)

@@ -5,7 +5,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -84,7 +83,6 @@ func (r *inputResolver) assignChains(trades []*Trade) error {
 func (r *inputResolver) parseInputs(trade *Trade) error {
 	receipts, sellers := trade.describeInputs()
 	trade.inputs = make([]input, len(receipts))
-	transfer, isTransfer := trade.Operation.(*wallet.Transfer)
 	for index, text := range receipts {
 		current := &trade.inputs[index]
 		if len(sellers) > 0 {
@@ -94,8 +92,8 @@ func (r *inputResolver) parseInputs(trade *Trade) error {
 		if !trade.keepsIDs() {
 			current.buyer = noOwner
 		}
-		if isTransfer && transfer.ToOwner != "" {
-			current.buyer = r.findOwner(string(transfer.ToOwner))
+		if buyer := trade.getBuyer(); buyer != "" {
+			current.buyer = r.findOwner(buyer)
 		}
 		err := r.parseReceipt(current, text)
 		if err != nil {

@@ -42,6 +42,8 @@ type Trade struct {
 var operationDecoders = map[string]func(encoded []byte) (wallet.Operation, error){
 	"issue": decodeOperation[wallet.Issue], "transfer": decodeOperation[wallet.Transfer], "merge": decodeOperation[wallet.Merge],
 	"split": decodeOperation[wallet.Split], "redeem": decodeOperation[wallet.Redeem], "endorse": decodeOperation[wallet.Endorse],
+	"lock": decodeOperation[wallet.Lock], "unlock": decodeOperation[wallet.Unlock],
+	"freeze": decodeOperation[wallet.Freeze], "unfreeze": decodeOperation[wallet.Unfreeze], "reassign": decodeOperation[wallet.Reassign],
 }
 
 func decodeOperation[T any](encoded []byte) (wallet.Operation, error) {
@@ -66,7 +68,7 @@ func decodeTrade(line int, encoded []byte) (*Trade, error) {
 	case trade.ID == "" || len(trade.ID) > maxIDBytes || strings.TrimSpace(trade.ID) != trade.ID || strings.ContainsFunc(trade.ID, isForbiddenInID):
 		return nil, fmt.Errorf("id is %.64q, expected 1 to %d printable ASCII characters without quotes or surrounding spaces", trade.ID, maxIDBytes)
 	case decode == nil:
-		return nil, fmt.Errorf("op is %.64q, expected issue, transfer, merge, split, redeem or endorse", trade.Op)
+		return nil, fmt.Errorf("op is %.64q, expected issue, transfer, merge, split, redeem, endorse, lock, unlock, freeze, unfreeze or reassign", trade.Op)
 	}
 	trade.Operation, err = decode(encoded)
 	return trade, err
@@ -90,12 +92,27 @@ func (t *Trade) describeInputs() (receipts, sellers []string) {
 		return []string{operation.Receipt}, operation.FromOwner
 	case *wallet.Endorse:
 		return []string{operation.Receipt}, nil
+	case wallet.BatchOperation:
+		return operation.GetSelection().Receipts, operation.GetSelection().FromOwner
 	}
 	return nil, nil
 }
 
+// getBuyer returns the new owner of the receipts that keep their IDs, or "" if t keeps their owners.
+func (t *Trade) getBuyer() string {
+	switch operation := t.Operation.(type) {
+	case *wallet.Transfer:
+		return string(operation.ToOwner)
+	case *wallet.Reassign:
+		return operation.ToOwner
+	}
+	return ""
+}
+
 // keepsIDs reports whether each output of t has the ID of the input at its index.
-func (t *Trade) keepsIDs() bool { return t.Op == "transfer" || t.Op == "endorse" }
+func (t *Trade) keepsIDs() bool {
+	return t.Op != "issue" && t.Op != "merge" && t.Op != "split" && t.Op != "redeem"
+}
 
 // ListProducedInputs returns the inputs that the file names as outputs of other trades.
 // isComplete is false if one of those trades lacks that output.
@@ -136,6 +153,16 @@ func (t *Trade) ResolveOperation() (wallet.Operation, error) {
 		return editCopy(operation, func(redeem *wallet.Redeem) { redeem.Receipt = receipts[0] }), nil
 	case *wallet.Endorse:
 		return editCopy(operation, func(endorse *wallet.Endorse) { endorse.Receipt = receipts[0] }), nil
+	case *wallet.Lock:
+		return editCopy(operation, func(lock *wallet.Lock) { lock.Receipts = receipts }), nil
+	case *wallet.Unlock:
+		return editCopy(operation, func(unlock *wallet.Unlock) { unlock.Receipts = receipts }), nil
+	case *wallet.Freeze:
+		return editCopy(operation, func(freeze *wallet.Freeze) { freeze.Receipts = receipts }), nil
+	case *wallet.Unfreeze:
+		return editCopy(operation, func(unfreeze *wallet.Unfreeze) { unfreeze.Receipts = receipts }), nil
+	case *wallet.Reassign:
+		return editCopy(operation, func(reassign *wallet.Reassign) { reassign.Receipts = receipts }), nil
 	}
 	return t.Operation, nil
 }

@@ -29,8 +29,8 @@ type BatchOperation interface {
 // Batch holds the orders of a BatchOperation.
 type Batch struct {
 	Requests []*client.Request
-	// expectsRefusal means that the first request has an input that is not ACTIVE, or whose terms exclude it.
-	expectsRefusal bool
+	// ExpectsRefusal means that the first request has an input that is not ACTIVE, or whose terms exclude it.
+	ExpectsRefusal bool
 }
 
 // BuildBatch reads the receipts of operation and returns its signed orders, without submitting them.
@@ -50,7 +50,7 @@ func (w *Wallet) BuildBatch(ctx context.Context, operation BatchOperation) (*Bat
 // SubmitBatch submits the orders of batch. One that is expected to be refused goes first, and the
 // others are sent only if it is saved. So a wrong ID in a list changes none of the receipts.
 func (w *Wallet) SubmitBatch(ctx context.Context, batch *Batch) []client.Submission {
-	if !batch.expectsRefusal {
+	if !batch.ExpectsRefusal {
 		return w.Client.SubmitAll(ctx, batch.Requests)
 	}
 	submissions := w.Client.SubmitAll(ctx, batch.Requests[:1])
@@ -112,7 +112,7 @@ func (w *Wallet) buildUnsignedBatch(ctx context.Context, operation BatchOperatio
 	if refusedIndex > 0 {
 		requests[0], requests[refusedIndex] = requests[refusedIndex], requests[0]
 	}
-	return &Batch{Requests: requests, expectsRefusal: refusedIndex >= 0}, nil
+	return &Batch{Requests: requests, ExpectsRefusal: refusedIndex >= 0}, nil
 }
 
 func (w *Wallet) locateSelection(ctx context.Context, selection *Selection) ([]client.Receipt, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
@@ -22,6 +23,36 @@ type Selection struct {
 
 // GetSelection implements BatchOperation.
 func (s *Selection) GetSelection() *Selection { return s }
+
+// RemoveInputs removes the inputs of order from s, with their preconditions.
+func (s *Selection) RemoveInputs(order *receipt.Order) {
+	isInput := make(map[receipt.ID]bool, len(order.Items))
+	for _, input := range order.Inputs {
+		isInput[input.ID] = true
+	}
+	var keptIndexes []int
+	for index, text := range s.Receipts {
+		id, _ := receipt.ParseID(text) // Building an order reports a malformed ID.
+		isSlotOfInput := id.IsSlotKey() && slices.ContainsFunc(order.Items, func(item receipt.Item) bool { return item.Inputs[0].ID.ComputeSlotKey(id.GetSlot()) == id })
+		if !isInput[id] && !isSlotOfInput {
+			keptIndexes = append(keptIndexes, index)
+		}
+	}
+	if len(s.FromOwner) > 1 {
+		s.FromOwner = selectElements(s.FromOwner, keptIndexes)
+	}
+	if len(s.ExpectedVersion) > 1 {
+		s.ExpectedVersion = selectElements(s.ExpectedVersion, keptIndexes)
+	}
+	s.Receipts = selectElements(s.Receipts, keptIndexes)
+}
+
+func selectElements[T any](list []T, indexes []int) (selected []T) {
+	for _, index := range indexes {
+		selected = append(selected, list[index])
+	}
+	return selected
+}
 
 // LockTerms describe a new lock.
 type LockTerms struct {

@@ -108,25 +108,10 @@ func (c *OrderChecker) RecordOrder(id receipt.OrderID, order *receipt.Order, inp
 		// An invalid item has no outputs. A dishonest destination can still make the issuers of the other items register those.
 		for index, remaining := 0, inputs; index < len(order.Items); index++ {
 			item := &order.Items[index]
-			record.outputs, remaining = append(record.outputs, record.computeOutputs(index, remaining[:len(item.Inputs)])...), remaining[len(item.Inputs):]
+			record.outputs, remaining = append(record.outputs, computeItemOutputs(id, order, index, remaining[:len(item.Inputs)])...), remaining[len(item.Inputs):]
 		}
 	}
 	c.orders, c.byID[id] = append(c.orders, record), record
-}
-
-// computeOutputs returns those of one item. For a merge it ignores the terms, because an issuer
-// that recovers a merge checks only its own inputs. isAuthorizedAt then checks those.
-func (r *orderRecord) computeOutputs(itemIndex int, inputs []receipt.State) []receipt.State {
-	item := r.order.Items[itemIndex]
-	if item.Type == receipt.Merge {
-		inputs = slices.Clone(inputs)
-		for index := range inputs {
-			inputs[index].Terms = nil
-		}
-		item = receipt.NewMerge(inputs, item.Owner)
-	}
-	outputs, _ := receipt.ApplyItem(nil, r.id, &r.order.Header, itemIndex, &item, inputs)
-	return outputs
 }
 
 // IsPersisted reports whether an honest destination has settled the order.
@@ -253,9 +238,9 @@ func (c *OrderChecker) isAuthorizedAt(issuer label.LedgerID, record *orderRecord
 	inputs := record.inputs
 	for index := range record.order.Items {
 		item := &record.order.Items[index]
-		outputs := record.computeOutputs(index, inputs[:len(item.Inputs)])
+		outputs := computeItemOutputs(record.id, record.order, index, inputs[:len(item.Inputs)])
 		for _, input := range inputs[:len(item.Inputs)] {
-			if input.Backing.Contains(issuer) && !c.hasRequiredSigners(record.order, item, &input, outputs, now) {
+			if input.Backing.Contains(issuer) && !c.hasRequiredSigners(record.order, item.Type, &input, outputs, now) {
 				return false
 			}
 		}

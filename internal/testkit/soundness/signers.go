@@ -26,10 +26,10 @@ func (r *signerRules) RecordManifest(manifest *proof.Manifest) {
 	}
 }
 
-// hasRequiredSigners takes an order that all its named signers have signed, an item of it with one input and its
-// outputs, and a time that is not before the decision.
-func (r *signerRules) hasRequiredSigners(order *receipt.Order, item *receipt.Item, input *receipt.State, outputs []receipt.State, now receipt.Timestamp) bool {
-	return !slices.ContainsFunc(outputs, func(output receipt.State) bool { return !r.allowsOutput(order, item.Type, input, &output, now) })
+// hasRequiredSigners takes an order that all its named signers have signed, one input of it with the
+// outputs of its item, and a time that is not before the decision.
+func (r *signerRules) hasRequiredSigners(order *receipt.Order, itemType receipt.ItemType, input *receipt.State, outputs []receipt.State, now receipt.Timestamp) bool {
+	return !slices.ContainsFunc(outputs, func(output receipt.State) bool { return !r.allowsOutput(order, itemType, input, &output, now) })
 }
 
 func (r *signerRules) allowsOutput(order *receipt.Order, itemType receipt.ItemType, input, output *receipt.State, now receipt.Timestamp) bool {
@@ -53,4 +53,19 @@ func (r *signerRules) allowsOutput(order *receipt.Order, itemType receipt.ItemTy
 	default:
 		return byHolder && byOwner && itemType == receipt.Split && after.Lock == before.Lock
 	}
+}
+
+// computeItemOutputs returns none for an invalid item. For a merge it ignores the terms, because an issuer
+// that recovers a merge has checked only its own inputs. hasRequiredSigners then decides for each input.
+func computeItemOutputs(id receipt.OrderID, order *receipt.Order, itemIndex int, inputs []receipt.State) []receipt.State {
+	item := order.Items[itemIndex]
+	if item.Type == receipt.Merge && slices.EqualFunc(item.Inputs, inputs, func(input receipt.Input, state receipt.State) bool { return input.Matches(&state) }) {
+		inputs = slices.Clone(inputs)
+		for index := range inputs {
+			inputs[index].Terms = nil
+		}
+		item = receipt.NewMerge(inputs, item.Owner)
+	}
+	outputs, _ := receipt.ApplyItem(nil, id, &order.Header, itemIndex, &item, inputs)
+	return outputs
 }

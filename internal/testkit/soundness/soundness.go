@@ -61,13 +61,12 @@ func (c *Checker) RecordIssue(states []receipt.State) {
 func (c *Checker) RecordSignedOrder(orderID receipt.OrderID, order *receipt.Order, states []receipt.State) {
 	for itemIndex := range order.Items {
 		item := &order.Items[itemIndex]
-		// An item that does not apply has no outputs to record.
-		outputs, _ := receipt.ApplyItem(nil, orderID, &order.Header, itemIndex, item, states[:len(item.Inputs)])
+		outputs := computeItemOutputs(orderID, order, itemIndex, states[:len(item.Inputs)])
 		var forgedIssuers label.Set
 		for index, input := range item.Inputs {
 			genuine := c.genuineIssuers[input.Digest]
 			forgedIssuers = forgedIssuers.Union(states[index].Backing.Issuers().Subtract(genuine))
-			if !c.hasRequiredSigners(order, item, &states[index], outputs, receipt.Never) {
+			if !c.hasRequiredSigners(order, item.Type, &states[index], outputs, receipt.Never) {
 				forgedIssuers = forgedIssuers.Union(genuine)
 			}
 			transit := receipt.TransitDigest(input.Digest, orderID, receipt.Position{Item: itemIndex, Index: index})

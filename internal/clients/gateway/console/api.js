@@ -40,10 +40,20 @@ export function deleteToken() {
  * @param {Record<string, string>} [parameters]
  * @returns {Promise<Result>}
  */
-export async function fetchResource(segments, parameters = {}, timeoutMs = DEFAULT_TIMEOUT_MS) {
+export function fetchResource(segments, parameters = {}, timeoutMs = DEFAULT_TIMEOUT_MS) {
+  return sendRequest(segments, { ...parameters, fail_fast: "true" }, { signal: AbortSignal.timeout(timeoutMs) });
+}
+
+/** Is fetchResource for an endpoint that checks a file. @param {string[]} segments @param {Blob} file @returns {Promise<unknown>} */
+export function postFile(segments, file) {
+  return sendRequest(segments, {}, { method: "POST", body: file, signal: AbortSignal.timeout(DEFAULT_TIMEOUT_MS) });
+}
+
+/** @param {string[]} segments @param {Record<string, string>} parameters @param {RequestInit} options */
+async function sendRequest(segments, parameters, options) {
   const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
-  const url = `/v1/${segments.map(encodeURIComponent).join("/")}?${new URLSearchParams({ ...parameters, fail_fast: "true" })}`;
-  const body = await fetch(url, { headers: { Authorization: `Bearer ${token}` }, signal: AbortSignal.timeout(timeoutMs) })
+  const url = `/v1/${segments.map(encodeURIComponent).join("/")}?${new URLSearchParams(parameters)}`;
+  const body = await fetch(url, { ...options, headers: { Authorization: `Bearer ${token}` } })
     .then((response) => response.json())
     .catch((error) => ({ error: { code: "gateway_unavailable", message: error.message } }));
   if (!body.error) return body;

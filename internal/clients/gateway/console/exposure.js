@@ -1,9 +1,10 @@
 import { fetchResource } from "./api.js";
-import { createBadge, createCopyLink, createElement, createHint, createSection } from "./elements.js";
+import { createBadge, createCopyLink, createElement, createHint, createSection, groupBadges } from "./elements.js";
 import { createFailureNotice, listFailures } from "./errors.js";
 import { areOutagesKnown, listFaultyLedgers } from "./faults.js";
 import { formatLedger, formatOwner, formatQuantity, formatReceiptCount } from "./names.js";
 import { createPagedTable, createTable, describeEmptyList } from "./tables.js";
+import { createTermsBadges } from "./terms.js";
 import { createTotals } from "./totals.js";
 
 /** Whether an endorsement can clean each class of receipts. @type {Record<string, string>} */
@@ -34,7 +35,7 @@ function sumByKind(classTotals) {
 /** @param {ExposurePage} page @returns {Content[][]} */
 function createRows(page) {
   return page.receipts.map((receipt) => [
-    createCopyLink(receipt, listFaultyLedgers().includes(page.ledger)),
+    groupBadges(createCopyLink(receipt, listFaultyLedgers().includes(page.ledger)), ...createTermsBadges(receipt)),
     formatQuantity(receipt.quantity),
     receipt.kind,
     formatOwner(receipt.owner_address),

@@ -1,5 +1,5 @@
 import { fetchResource } from "./api.js";
-import { createBadge, createElement, createHint, createLink, createNotice, createSection } from "./elements.js";
+import { createBadge, createElement, createHint, createLink, createNotice, createSection, groupBadges } from "./elements.js";
 import { createFailureNotice, listFailures } from "./errors.js";
 import { areOutagesKnown, listRemainingLedgers } from "./faults.js";
 import { formatOwner, formatQuantity, formatReceiptCount, keyNames } from "./names.js";
@@ -9,6 +9,7 @@ import { createPagedTable, createTable, describeEmptyList } from "./tables.js";
 import { createTotals } from "./totals.js";
 
 const COLUMNS = ["Receipt", "Status", "Kind", "Quantity", "Controller", "Must trust"];
+const HOLDER_COLUMNS = ["Receipt", "Status", "Kind", "Quantity", "Owner", "Controller", "Must trust"];
 
 /** @returns {Content[]} */
 function renderKeys() {
@@ -17,26 +18,40 @@ function renderKeys() {
   return [createElement("h1", {}, "Holdings"), createSection("Keys of this gateway", hint, createTable(["Name", "Address"], rows))];
 }
 
-/** @param {string} owner @returns {Promise<HoldingsPage>} */
-function fetchHoldings(owner, cursor = "") {
-  return fetchResource(["owners", owner, "holdings"], { cursor, suspect_first: "true" });
+/** @param {string} owner @param {boolean} asHolder @returns {Promise<HoldingsPage>} */
+function fetchHoldings(owner, asHolder, cursor = "") {
+  return fetchResource(["owners", owner, "holdings"], { cursor, suspect_first: "true", as_holder: String(asHolder) });
 }
 
-/** @param {string} owner @param {HoldingsPage} firstPage @returns {Content[]} */
-function renderHoldings(owner, firstPage) {
+/** @param {KindTotal} total */
+function createTotalBadges(total) {
+  const parts = [
+    [total.suspect_quantity, "tainted or disputed", "bad"],
+    [total.frozen_quantity, "frozen", "bad"],
+    [total.locked_quantity, "locked", "warning"],
+  ].filter(([quantity]) => quantity !== "0");
+  return groupBadges(...parts.map(([quantity, text, severity]) => createBadge(`${formatQuantity(quantity)} ${text}`, severity)));
+}
+
+/** @param {string} owner @param {boolean} asHolder @param {HoldingsPage} firstPage @returns {Content[]} */
+function renderHoldings(owner, asHolder, firstPage) {
+  const [columns, name] = [asHolder ? HOLDER_COLUMNS : COLUMNS, formatOwner(owner)];
   // An operator without the owner's key lists only its own ledger.
   const unlisted = listRemainingLedgers().filter((ledger) => !firstPage.ledgers.includes(ledger));
   const failures = [...listFailures(firstPage), ...unlisted.map((ledger) => ({ ledger, code: "permission_denied" }))];
   const suspectCount = firstPage.totals_by_kind.reduce((sum, total) => sum + total.suspect_count, 0);
   const table = createPagedTable({
-    columns: COLUMNS,
+    columns,
     firstPage,
     emptyText: describeEmptyList(failures),
-    fetchPage: (cursor) => fetchHoldings(owner, cursor),
-    createRows: (page) => page.receipts.map((receipt) => createReceiptRow(COLUMNS, receipt)),
+    fetchPage: (cursor) => fetchHoldings(owner, asHolder, cursor),
+    createRows: (page) => page.receipts.map((receipt) => createReceiptRow(columns, receipt)),
   });
   return [
-    createElement("h1", {}, `Holdings of ${formatOwner(owner)}`, createBadge(formatReceiptCount(firstPage.receipt_count))),
+    createElement("h1", {}, `${asHolder ? "Locked to" : "Holdings of"} ${name}`, createBadge(formatReceiptCount(firstPage.receipt_count))),
+    createHint(
+      asHolder ? createLink("holdings", owner, "Show what it owns") : createLink("holdings/holder", owner, "Show what is locked to it"),
+    ),
     createFailureNotice(failures),
     createRetiredHoldingsNotice(firstPage.retired_ledgers),
     firstPage.taint_unverified ? createNotice("The taint is unverified: a ledger did not answer.", "warning") : "",
@@ -47,18 +62,17 @@ function renderHoldings(owner, firstPage) {
           "Such receipts are listed first. Open one to see what you can do.",
         )
       : "",
-    createTotals(firstPage.totals_by_kind, (total) =>
-      total.suspect_count > 0 ? createBadge(`${formatQuantity(total.suspect_quantity)} tainted or disputed`, "bad") : "",
-    ),
+    createTotals(firstPage.totals_by_kind, createTotalBadges),
     createSection("Live receipts", table),
   ];
 }
 
-/** @param {string} owner @returns {Promise<View>} */
-export async function loadHoldings(owner) {
+/** @param {string} owner @param {string} scope "holder" selects the receipts that are locked to owner @returns {Promise<View>} */
+export async function loadHoldings(owner, scope) {
   if (owner === "") return { isSnapshot: true, render: renderKeys };
-  const firstPage = await fetchHoldings(owner);
+  const asHolder = scope === "holder";
+  const firstPage = await fetchHoldings(owner, asHolder);
   const failures = listFailures(firstPage);
   const state = [firstPage.totals_by_kind, firstPage.receipts, firstPage.taint_unverified, failures.map((failure) => failure.ledger)];
-  return { state, isSnapshot: areOutagesKnown(failures), render: () => renderHoldings(owner, firstPage) };
+  return { state, isSnapshot: areOutagesKnown(failures), render: () => renderHoldings(owner, asHolder, firstPage) };
 }

@@ -4,6 +4,7 @@ import { loadHoldings } from "./holdings.js";
 import { loadIncidentList } from "./incidents.js";
 import { loadNetwork } from "./network.js";
 import { loadOrder } from "./order.js";
+import { loadOrderFile } from "./order_file.js";
 import { loadReceipt } from "./receipt.js";
 import { showLiveView } from "./refresh.js";
 import { loadSearch, selectSearchLocation } from "./search.js";
@@ -14,6 +15,7 @@ const PAGES = new Map(
   Object.entries({
     receipt: loadReceipt,
     order: loadOrder,
+    review: loadOrderFile,
     warrant: loadSearch,
     holdings: loadHoldings,
     incidents: loadIncidentList,

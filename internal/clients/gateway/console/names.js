@@ -3,17 +3,19 @@ import { fetchResource } from "./api.js";
 const MAX_NAMED_LEDGERS = 5;
 
 export let networkId = "";
+export let noticePeriodMs = 0;
 /** @type {string[]} */
 export let operatorNames = [];
 /** The names of the gateway's keys, by address. @type {Map<string, string>} */
 export let keyNames = new Map();
 
 export async function loadNames() {
-  /** @type {{network: string, ledgers: {operator: string}[]}} */
+  /** @type {{network: string, notice_period_seconds: number, ledgers: {operator: string}[]}} */
   const network = await fetchResource(["network"]);
   /** @type {{keys: {name: string, address: string}[]}} */
   const { keys } = await fetchResource(["keys"], { limit: "10000" });
   networkId = network.network;
+  noticePeriodMs = network.notice_period_seconds * 1000;
   operatorNames = network.ledgers.map((ledger) => ledger.operator);
   keyNames = new Map(keys.map((key) => [key.address, key.name]));
 }

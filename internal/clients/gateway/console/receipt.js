@@ -1,7 +1,7 @@
 import { ignoreErrorCode } from "./api.js";
 import { createDownloadButton } from "./buttons.js";
 import { findCopy, loadCopies } from "./copies.js";
-import { createElement, createFieldList, createIdLink, createNotice, createSection } from "./elements.js";
+import { createElement, createFieldList, createHint, createIdLink, createNotice, createSection } from "./elements.js";
 import { describeOutage, listFailures } from "./errors.js";
 import { isSuspect } from "./faults.js";
 import { createHistorySection, fetchHistory } from "./history.js";
@@ -10,13 +10,14 @@ import { createReceiptRow, createStatusBadges } from "./receipt_row.js";
 import { createSharesSection, UNREPLACED_METAL } from "./retirement.js";
 import { createWarrantMatches } from "./search.js";
 import { createTable } from "./tables.js";
+import { createTermsNotices, hasExpired } from "./terms.js";
 import { createTrustElements } from "./trust.js";
 
-const SUCCESSOR_COLUMNS = ["Receipt", "Quantity", "Kind", "Owner", "Controller"];
+const SUCCESSOR_COLUMNS = ["Receipt", "Status", "Quantity", "Kind", "Owner", "Controller"];
 
 /** Explains each status in which a receipt cannot be traded. @type {Record<string, string>} */
 const STATUS_EXPLANATIONS = {
-  OUTGOING: "This receipt is locked until its destination decides the open order.",
+  OUTGOING: "This receipt cannot be traded until its destination decides the open order.",
   MOVED: "This receipt has moved to another ledger.",
   CONSUMED: "This receipt was split or merged. Its metal is in its successors.",
   RECLAIMED: "This receipt was stranded at a retired ledger. Each remaining issuer replaces only its own metal.",
@@ -58,9 +59,10 @@ function createDetailsSection({ receipt, ledger, slotKey = receipt.id }, state) 
 }
 
 /** The issuer chooses the attributes' names, so they stay apart from the verified fields. @param {Receipt} receipt @returns {Content} */
-function createWarrantSection({ warrant }) {
+function createWarrantSection({ warrant, indivisible }) {
   if (!warrant) return "";
-  return createSection(`Warrant ${warrant.number}`, createFieldList((warrant.attributes ?? []).map(({ name, value }) => [name, value])));
+  const attributes = createFieldList((warrant.attributes ?? []).map(({ name, value }) => [name, value]));
+  return createSection(`Warrant ${warrant.number}`, indivisible ? createHint("This lot cannot be split or merged.") : "", attributes);
 }
 
 /** @param {Copy} copy @param {Receipt} state @returns {Content[]} */
@@ -104,6 +106,7 @@ function renderLiveReceipt(copy, wasSuspect) {
           "The problem has been resolved, or that row is another copy with this ID. Compare the owner and quantity, and reload the list.",
         )
       : "",
+    ...createTermsNotices(receipt),
     verdict,
     createElement("div", { className: "columns" }, ...columns),
     createHistorySection(copy),
@@ -138,7 +141,8 @@ export async function loadReceipt(id, scope) {
   if (!copy) return loadCopies(id);
   const { receipt } = copy;
   if (receipt.status === "UNKNOWN") return { render: () => [createUnknownNotice(id, receipt.retired_ledgers), createWarrantMatches(id)] };
-  if (receipt.controller !== null) return { state: copy, render: () => renderLiveReceipt(copy, flag === "suspect") };
+  const isLockExpired = receipt.lock && hasExpired(receipt.lock);
+  if (receipt.controller !== null) return { state: [copy, isLockExpired], render: () => renderLiveReceipt(copy, flag === "suspect") };
   const history = await fetchHistory(copy.slotKey ?? id, copy.ledger);
   const failures = listFailures(history);
   const isSnapshot = receipt.status !== "MOVED" && failures.length === 0;

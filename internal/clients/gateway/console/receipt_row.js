@@ -1,8 +1,9 @@
 import { createBadge, createCopyLink, groupBadges } from "./elements.js";
 import { isSuspect, listTaintingLedgers } from "./faults.js";
 import { formatLedger, formatOwner, formatQuantity, summarizeLedgers } from "./names.js";
+import { createTermsBadges, isRestricted } from "./terms.js";
 
-/** A tainted or disputed receipt gets no green badge, whatever its issuers confirmed. @param {Receipt} receipt */
+/** A tainted, disputed, locked or frozen receipt gets no green badge, whatever its issuers confirmed. @param {Receipt} receipt */
 export function createStatusBadges(receipt) {
   const problems = [];
   if (listTaintingLedgers(receipt).length > 0) problems.push(createBadge("tainted", "bad"));
@@ -10,9 +11,10 @@ export function createStatusBadges(receipt) {
   if (receipt.controller_unverified) problems.push(createBadge("unverified", "warning"));
   if (receipt.taint_unverified) problems.push(createBadge("taint unverified", "warning"));
   const confirmation = receipt.confirmed
-    ? createBadge("confirmed", problems.length === 0 ? "good" : "")
+    ? createBadge("confirmed", problems.length === 0 && !isRestricted(receipt) ? "good" : "")
     : createBadge("not confirmed", "warning");
-  return groupBadges(createBadge(receipt.status), ...problems, receipt.controller === null ? "" : confirmation);
+  const terms = createTermsBadges(receipt, receipt.warrant?.number);
+  return groupBadges(createBadge(receipt.status), ...problems, ...terms, receipt.controller === null ? "" : confirmation);
 }
 
 /** The columns that need the receipt's state. @type {Record<string, (state: Receipt) => string>} */

@@ -2,6 +2,7 @@ import { createElement, createHint, createNotice, createSection } from "./elemen
 import { listTaintingLedgers } from "./faults.js";
 import { createLabelFigure } from "./label.js";
 import { formatLedger, formatLedgers, operatorNames, summarizeLedgers } from "./names.js";
+import { isRestricted } from "./terms.js";
 import { loadTrustedLedgers, saveTrust } from "./trust_store.js";
 
 /** Says what the owner of a tainted receipt can do. @param {Receipt} receipt @param {number[]} faulty */
@@ -40,7 +41,8 @@ function createVerdict(receipt, trusted) {
   }
   const details = `You must trust ${summarizeLedgers(receipt.label.ledgers)}. No operator in the label is known to be faulty.`;
   const caveat = receipt.taint_unverified ? " The taint is unverified, because a ledger did not answer." : "";
-  return createNotice("Your list covers the whole label.", receipt.controller_unverified || caveat ? "" : "good", details + caveat);
+  const hasCaveat = receipt.controller_unverified || caveat || isRestricted(receipt);
+  return createNotice("Your list covers the whole label.", hasCaveat ? "" : "good", details + caveat);
 }
 
 /**

@@ -85,7 +85,7 @@ async function issueCopper(ledger, owner, warrant = String(randomUUID())) {
 }
 
 before(async () => {
-  await network.start("--ledgers", "3", "--endorse", "manual");
+  await network.start("--ledgers", "3", "--endorse", "manual", "--notice-period", "1s");
   const description = parse(await (await fetch(`${network.url}/openapi.yaml`)).text());
   validator.addSchema(description, "openapi");
   for (const [path, methods] of Object.entries(description.paths)) {
@@ -123,6 +123,112 @@ test("issues, transfers, merges, reads a label, endorses, splits and redeems", a
     assert.deepEqual([status, kind, quantity, owner], ["REDEEMED", "copper/A", "25000000000", buyer]);
   }
   assert.equal((await callApi("reconcile")).difference_count, 0);
+});
+
+/**
+ * Returns a new owner, and the gateway with a token for only its key, which lasts until the test ends.
+ * @param {import("node:test").TestContext} context @returns {Promise<[string, {url: string, token: string}]>}
+ */
+async function createLimitedOwner(context) {
+  const { name, public_key: owner } = await callApi("createKey", { body: { name: randomUUID() } });
+  context.after(() => network.runCommand("gateway", "token", "revoke", name));
+  return [owner, { url: network.url, token: network.runCommand("gateway", "token", "create", name, "--keys", name).token }];
+}
+
+test("a holder lists, follows, releases and sells what is locked to it", async (context) => {
+  const [[seller, asSeller], [bank, asBank], buyer] = [
+    await createLimitedOwner(context),
+    await createLimitedOwner(context),
+    await createOwner(),
+  ];
+  const ids = [await issueCopper(0, seller), await issueCopper(1, seller), await issueCopper(1, seller)];
+  const body = { receipts: ids, holder: bank, purpose: "pledge", expires: "90d", expected_version: [0, 0, 0] };
+  const lock = { body, headers: { "Idempotency-Key": "pledge 1" }, profile: asSeller };
+  const [locked, ...retries] = await Promise.all([0, 1, 2].map(() => callApi("lock", lock)));
+  assert.deepEqual([locked.orders.length, locked.receipts.map((/** @type {Receipt} */ { version }) => version)], [2, [1, 1, 1]]);
+  await network.killGateway();
+  await network.startGateway(new URL(asSeller.url).host);
+  for (const retry of [...retries, await callApi("lock", lock)]) assert.deepEqual(retry, locked);
+  await callApi("lock", { ...lock, body: { ...body, purpose: "delivery" }, status: 422 });
+
+  const sale = { receipts: [ids[0]], to_ledger: 2, from_owner: seller, to_owner: buyer };
+  const keyed = { "Idempotency-Key": "sale of a pledge" };
+  for (const headers of [undefined, keyed, keyed]) {
+    const { reason } = await callApi("transfer", { body: sale, headers, profile: asSeller, status: 409 });
+    assert.match(reason, new RegExp(`^locked: .*${ids[0]}.*${locked.receipts[0].lock.holder_address}`));
+  }
+  assert.match((await callApi("unlock", { body: { receipts: ids }, profile: asSeller, status: 409 })).reason, /^locked: /);
+  const parameters = { owner: bank, as_holder: "true" };
+  const collateral = await callApi("listHoldings", { parameters, profile: asBank });
+  assert.deepEqual([collateral.receipt_count, collateral.totals_by_kind[0].locked_quantity], [3, "75000000000"]);
+  assert.equal((await callApi("listHoldings", { parameters: { owner: bank }, profile: asBank })).receipt_count, 0);
+  await callApi("listHoldings", { parameters, profile: asSeller, status: 403 });
+
+  const start = await callApi("readFeed", { parameters, profile: asBank });
+  assert.deepEqual(start.events.map((/** @type {LedgerEvent} */ event) => event.receipts?.[0].id).sort(), [...ids].sort());
+  const sold = (await callApi("transfer", { body: sale, profile: asBank })).receipts[0];
+  const released = (await callApi("unlock", { body: { receipts: [ids[1]] }, profile: asBank })).receipts[0];
+  assert.deepEqual([sold.owner, sold.lock, released.owner, released.lock], [buyer, undefined, seller, undefined]);
+  /** @type {{events: LedgerEvent[]}} */
+  const { events } = await callApi("readFeed", { parameters: { ...parameters, cursor: start.next_cursor }, profile: asBank });
+  assert.deepEqual(events.map((event) => event.type).sort(), ["exported", "exported", "settled", "settled"]);
+  assert.deepEqual((await callApi("readFeed", { parameters: { owner: bank } })).events, []);
+
+  const draft = await callApi("createOrder", { body: { redeem: ids[2] } });
+  const roles = draft.signers.map((/** @type {{role: string}} */ signer) => signer.role);
+  assert.deepEqual([roles.length, roles[1], draft.order.items[0].inputs[0].lock.purpose], [3, "the lock's holder", "pledge"]);
+  const second = await callApi("createOrder", { body: { lock: [ids[2]], holder: buyer, purpose: "pledge" }, status: 409 });
+  assert.equal(second.error.code, "excluded_by_terms");
+});
+
+test("one receipt that cannot be locked leaves all others unlocked, also in a retry", async () => {
+  const [seller, bank] = [await createOwner(), await createOwner()];
+  const ids = [await issueCopper(0, seller), await issueCopper(1, seller)];
+  await callApi("lock", { body: { receipts: [ids[1]], holder: bank, purpose: "pledge" } });
+  const lock = { body: { receipts: ids, holder: bank, purpose: "delivery" }, headers: { "Idempotency-Key": "delivery 1" }, status: 409 };
+  const refused = await callApi("lock", lock);
+  assert.match(refused.reason, /^locked: .*no order was sent for 1 other/);
+  assert.deepEqual(await callApi("lock", lock), refused);
+  assert.equal((await callApi("getReceipt", { parameters: { id: ids[0] } })).lock, undefined);
+});
+
+test("the authority freezes, unfreezes and reassigns", async (context) => {
+  const [[member, asMember], heir] = [await createLimitedOwner(context), await createOwner()];
+  const ids = [await issueCopper(0, member), await issueCopper(1, member), await issueCopper(2, member)];
+  const body = { receipts: [ids[0]], reference: "Court 1", deadline: "3s" };
+  await callApi("freeze", { body, profile: asMember, status: 403 });
+  await callApi("freezeOwner", { parameters: { owner: heir }, body: { reference: "Court 2" }, profile: asMember, status: 403 });
+  const { freeze } = (await callApi("freeze", { body })).receipts[0];
+  const reassignment = { receipts: [ids[0]], to_owner: heir };
+  assert.match((await callApi("reassign", { body: reassignment, status: 409 })).reason, /^notice_period: /);
+  assert.match((await callApi("redeem", { body: { receipt: ids[0] }, status: 409 })).reason, /^frozen: .*Court 1/);
+  const all = await callApi("freezeOwner", { parameters: { owner: member }, body: { reference: "Default 7" } });
+  assert.deepEqual([all.receipts.length, all.unreached], [3, []]);
+  assert.equal((await callApi("unfreeze", { body: { receipts: [ids[1]] } })).receipts[0].freeze, undefined);
+  await setTimeout(Date.parse(freeze.since) + 1000 * (await callApi("getNetwork")).notice_period_seconds + 100 - Date.now());
+  await callApi("reassign", { body: reassignment, profile: asMember, status: 403 });
+  const reassigned = (await callApi("reassign", { body: reassignment })).receipts[0];
+  assert.deepEqual([reassigned.owner, reassigned.freeze], [heir, undefined]);
+});
+
+test("a trade file locks lots, sells them as their holder, and reports each refusal", async () => {
+  const [seller, house, buyer] = [await createOwner(), await createOwner(), await createOwner()];
+  const file = `id,op,receipts,ledger,owner,kind,quantity,warrant,indivisible,holder,purpose,from_owner,to_owner,to_ledger,quantities
+t-4,transfer,t-3#1,,,,,,,,,${seller},${buyer},2,
+t-3,lock,t-1#1;t-2#1,,,,,,,${house},delivery,${seller},,,
+t-1,issue,,0,${seller},zinc/A,25t,Z-1,yes,,,,,,
+t-2,issue,,0,${seller},zinc/A,25t,Z-2,yes,,,,,,
+t-5,unlock,t-3#2,,,,,,,,,${seller},,,
+t-6,split,t-5#1,,,,,,,,,${seller},,,10t
+t-7,redeem,t-6#1,,,,,,,,,${seller},,,
+`;
+  for (const replayed of [undefined, true]) {
+    const { results, summary } = await settleBatch(file);
+    assert.deepEqual(summary, { SAVED: 5, REFUSED: 1, SKIPPED: 1, PENDING: 0, ERROR: 0 }, JSON.stringify(results));
+    const { owner, lock, indivisible, warrant } = results[0].receipts[0];
+    assert.deepEqual([owner, lock, indivisible, warrant.number, results[0].replayed], [buyer, undefined, true, "Z-1", replayed]);
+    assert.match(results[5].reason, /^indivisible: .*Z-2/);
+  }
 });
 
 test("an idempotency key acts once, concurrently and across a gateway restart", async () => {

@@ -17,6 +17,9 @@ test("a stranded receipt's page leads to its replacement", async () => {
   const flags = ["--ledger", "0", "--owner", "alice", "--kind", "copper/A", "--quantity", "25t", "--warrant", "W-1"];
   const issued = network.runCommand("issue", ...flags).receipts[0];
   network.runCommand("transfer", issued.id, "--to-ledger", "2");
+  const pledged = network.runCommand("issue", ...flags.slice(0, -1), "W-3").receipts[0];
+  network.runCommand("transfer", pledged.id, "--to-ledger", "2");
+  network.runCommand("lock", pledged.id, "--holder", network.runCommand("key", "create", "bank").name, "--purpose", "pledge");
   const [{ id }, exported] = network.runCommand("split", issued.id, "--quantity", "10t").receipts;
   network.runCommand("transfer", exported.id, "--to-ledger", "1");
   const ownMetal = network.runCommand("issue", "--ledger", "2", ...flags.slice(2)).receipts[0];
@@ -40,6 +43,9 @@ test("a stranded receipt's page leads to its replacement", async () => {
   await tab.waitForText("ACTIVE");
   await tab.getSection("History").locator("tr", { hasText: "reclaimed" }).locator(`a[href*="${id}"]`).click();
   await tab.waitForText("stranded at a retired ledger");
+  await tab.openPage(`receipt/${network.runCommand("show", pledged.id).reclaimed_as[0]}`);
+  await tab.waitForText("Locked to bank for pledge");
+  await tab.waitForText("Warrant W-3");
   await tab.openPage(`receipt/${exported.id}`);
   await tab.waitForText("The events at retired ledgers are missing: Chicago");
   const reportedSteps = tab.getSection("History").locator("table", { hasText: "Reported step" });

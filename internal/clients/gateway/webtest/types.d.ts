@@ -5,7 +5,56 @@ interface Edge {
   to: number;
 }
 
-interface Receipt {
+interface ReceiptLock {
+  holder_address: string;
+  purpose: string;
+  expires_at: string | null;
+}
+
+interface Freeze {
+  reference: string;
+  since: string;
+}
+
+interface Terms {
+  lock?: ReceiptLock;
+  freeze?: Freeze;
+  indivisible?: boolean;
+}
+
+interface OrderState extends Terms {
+  id: string;
+  kind: string;
+  backing: { issuer: number; quantity: string }[];
+  owner_address: string;
+  controller: number;
+  terms?: { warrant?: string };
+}
+
+interface OrderItem {
+  type: string;
+  change?: string;
+  inputs: OrderState[];
+  outputs: OrderState[];
+}
+
+interface DescribedOrder {
+  order: {
+    order_id: string;
+    reference: string;
+    destination: number;
+    deadline: string;
+    mode: string;
+    trusted: number[];
+    allow_tainted: boolean;
+    earlier_release?: boolean;
+    controller_unverified?: boolean;
+    items: OrderItem[];
+  };
+  signers: { address: string; role: string; signed: boolean }[];
+}
+
+interface Receipt extends Terms {
   id: string;
   version: number;
   kind: string;
@@ -90,12 +139,19 @@ interface Total {
   quantity: string;
 }
 
+interface KindTotal extends Total {
+  suspect_count: number;
+  suspect_quantity: string;
+  locked_quantity: string;
+  frozen_quantity: string;
+}
+
 interface HoldingsPage extends Page {
   ledgers: number[];
   retired_ledgers?: number[];
   receipts: Receipt[];
   receipt_count: number;
-  totals_by_kind: (Total & { suspect_count: number; suspect_quantity: string })[];
+  totals_by_kind: KindTotal[];
   taint_unverified: boolean;
 }
 
@@ -150,7 +206,15 @@ interface ExposurePage extends Page {
   ledger: number;
   receipt_count: number;
   totals_by_kind: (Total & { class: string })[];
-  receipts: { id: string; class: string; kind: string; quantity: string; owner_address: string; controller: number; variant: number }[];
+  receipts: (Terms & {
+    id: string;
+    class: string;
+    kind: string;
+    quantity: string;
+    owner_address: string;
+    controller: number;
+    variant: number;
+  })[];
 }
 
 // The console's own types.
