@@ -5,6 +5,7 @@ import {
   createFieldList,
   createHint,
   createIdLink,
+  createNotice,
   createSection,
   createTime,
   groupBadges,
