@@ -140,21 +140,21 @@ func TestPlantedRetirementBugs(t *testing.T) {
 
 // TestPlantedTermsBugs removes one check of terms, and expects a script to fail.
 func TestPlantedTermsBugs(t *testing.T) {
-	const checks, rules = "../../../proof/terms.go", receiptDirectory + "authorization.go"
+	const failure, checks, rules = "--- FAIL: TestScripts/", "../../../proof/terms.go", receiptDirectory + "authorization.go"
 	runPlantedBugs(t, []plantedBug{
-		{"owner_sells_locked_receipt", "terms", unsound, rules, "return !terms.HasLock() && !terms.HasFreeze() &&", "return !terms.HasFreeze() &&"},
-		{"anybody_is_the_holder", "terms", unsound, rules, "return slices.Equal(signers, r.AppendStateSigners(make([]PublicKey, 0, 2), state))", "return true"},
-		{"separation_changes_only_the_id", "terms", different + "|" + unsound, rules, "len(state.Backing) > 1 && ", ""},
-		{"redemption_ignores_holder_signature", "terms", different, "prepare_request.go", "addSignature(&body.Holder, &body.HolderSignature)", ""},
-		{"redemption_ignores_freeze", "terms_freeze", different + "|not ACTIVE", checks, "switch terms := state.Terms; {\n\tcase terms.HasFreeze():", "switch terms := state.Terms; {\n\tcase false:"},
-		{"anybody_freezes", "terms_freeze", unsound, checks, "case !slices.Equal(input.Authorization.Signers, m.NewAuthorization(rule, state).Signers):", "case false:"},
-		{"suspension_is_ignored", "terms_freeze", different + "|not ACTIVE", "source/export.go", "r.IsSuspended(&input.Owner, r.Block.Time) &&", "false &&"},
-		{"freeze_is_backdated", "terms_dishonest_controller", different, checks, "item.Terms.Freeze.Since < now", "false"},
-		{"holder_outlasts_expiry", "terms_dishonest_controller", different, checks, "state.Terms.Lock.IsExpired(now) && !isUnlock", "false && isUnlock"},
-		{"issuer_trusts_controller", "terms_dishonest_controller", different, "issuer/step.go", "s.isDeclined = !isAllowed ||", "s.isDeclined ="},
-		{"issuer_accepts_any_separation", "terms_separation", different, "issuer/parking.go", "return s.awaitedKey != nil &&", "return false &&"},
-		{"parked_separation_stays", "terms_separation", different, "issuer/parking.go", "r.wakeSteps(receipt.Digest(key))", "_ = key"},
-		{"reclaim_drops_terms", "terms_separation", unsound, "../../common/reclaim/replacement.go", " Terms: stranded.Terms,", ""},
+		{"owner_sells_locked_receipt", "terms", failure, rules, "return !terms.HasLock() && !terms.HasFreeze() &&", "return !terms.HasFreeze() &&"},
+		{"anybody_is_the_holder", "terms", failure, rules, "return slices.Equal(signers, r.AppendStateSigners(make([]PublicKey, 0, 2), state))", "return true"},
+		{"separation_changes_only_the_id", "terms", failure, rules, "len(state.Backing) > 1 && ", ""},
+		{"redemption_ignores_holder_signature", "terms", failure, "prepare_request.go", "addSignature(&body.Holder, &body.HolderSignature)", ""},
+		{"redemption_ignores_freeze", "terms_freeze", failure, checks, "switch terms := state.Terms; {\n\tcase terms.HasFreeze():", "switch terms := state.Terms; {\n\tcase false:"},
+		{"anybody_freezes", "terms_freeze", failure, checks, "case !slices.Equal(input.Authorization.Signers, m.NewAuthorization(rule, state).Signers):", "case false:"},
+		{"suspension_is_ignored", "terms_freeze", failure, "source/export.go", "r.IsSuspended(&input.Owner, r.Block.Time) &&", "false &&"},
+		{"freeze_is_backdated", "terms_dishonest_controller", failure, checks, "item.Terms.Freeze.Since < now", "false"},
+		{"holder_outlasts_expiry", "terms_dishonest_controller", failure, checks, "state.Terms.Lock.IsExpired(now) && !isUnlock", "false && isUnlock"},
+		{"issuer_trusts_controller", "terms_dishonest_controller", failure, "issuer/step.go", "s.isDeclined = !isAllowed ||", "s.isDeclined ="},
+		{"issuer_accepts_any_separation", "terms_separation", failure, "issuer/parking.go", "return s.awaitedKey != nil &&", "return false &&"},
+		{"parked_separation_stays", "terms_separation", failure, "issuer/parking.go", "r.wakeSteps(receipt.Digest(key))", "_ = key"},
+		{"reclaim_drops_terms", "terms_separation", failure, "../../common/reclaim/replacement.go", " Terms: stranded.Terms,", ""},
 	})
 }
 
