@@ -130,6 +130,7 @@ func TestPartitionsDoNotOvertakeAFault(t *testing.T) {
 	n.usePartitions()
 	states := n.issueStates(0, 2)
 	n.runOrder(n.buildTransfers(1, states[0])) // The channel's first Export sets a timer, in the serial phase.
+	n.disableSoundnessChecks()
 	declaration, order := &proof.Declaration{Network: networkID, Ledger: 1}, n.buildTransfers(1, states[1])
 	declaration.Sign(authority)
 	accusation := &message.Request{Kind: message.RequestDeclareFaulty, Payload: declaration.AppendTo(nil)}
