@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
@@ -103,7 +104,7 @@ func (l *Loader) GetMissingHistory() (height uint64, isCopying bool) {
 func (l *Loader) Advance(core Consensus) clock.Instant {
 	l.loop.Halt(l.config.Store.Err())
 	l.maybeRestoreFetched()
-	if core.CertifiedHeight() <= l.config.Target.CommittedHeight()+1 {
+	if core.CertifiedHeight() <= l.config.Target.CommittedHeight()+consensus.MaxWindowBlocks {
 		l.installCount = 0
 	}
 	next, err := l.syncer.Advance(l.loop.Now(), l.computeMinSnapshotHeight(core))

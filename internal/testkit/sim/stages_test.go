@@ -23,10 +23,10 @@ func (h concurrentHost) RunOnStage(stage eventloop.Stage, work func(), done func
 // TestConcurrentStageSeeds shows, under -race, that the event loop reads nothing that a stage owns.
 func TestConcurrentStageSeeds(t *testing.T) {
 	summary := runAndReportSeeds(t, func(seed uint64, trace io.Writer) (Coverage, error) {
-		options := drawOptions(FirstLargeBlockSeed + seed)
+		options := drawOptions([...]uint64{FirstLargeBlockSeed, FirstWindowSeed}[seed%2] + seed/2)
 		options.ConfigureReplica = func(_ *Node, _ *replica.Config, host replica.Host) replica.Host { return concurrentHost{host} }
 		return runFaults(options, trace, func(*Simulation) {})
-	}, *largeBlockSeedCount/4)
+	}, *largeBlockSeedCount/2)
 	if !*printsTrace && summary.Coverage["stage.execute"] == 0 {
 		t.Error("the execute stage ran 0 tasks, expected at least 1")
 	}
