@@ -38,7 +38,8 @@ wait_until() {
 }
 check_json() { "${@:2}" --json | jq --exit-status "$1"; }
 get_replica_field() { "$new_binary" devnet status --json | jq -r ".replicas[] | select(.ledger == $1 and .replica == $2) | .$3"; }
-is_stopped() { [[ ! -e /proc/$1/exe ]]; }
+# A process holds the lock of its data directory until its last thread has exited.
+is_stopped() { ! grep --quiet --no-messages '^State:.[^Z]' "/proc/$1"/task/*/status; }
 stop_process() {
   kill "-$1" "$2"
   wait_until is_stopped "$2"
