@@ -12,15 +12,16 @@ import (
 // largeOrderInputCount is about where a source starts to queue an order apart from the small ones.
 const largeOrderInputCount = 40
 
-// shedError names the ledger with the backlog. It is formatted only on demand.
-type shedError label.LedgerID
+// ShedError is the ErrOverloaded of an order that the client has not sent, because its earlier ones queue at Ledger.
+type ShedError struct{ Ledger label.LedgerID }
 
-func (e shedError) Error() string {
+func (e ShedError) Error() string {
 	return fmt.Sprintf("%v: this client's orders queue for longer than MaxQueueDelay or their lifetime allows at ledger %d; this attempt sent nothing, and can be repeated",
-		ErrOverloaded, label.LedgerID(e))
+		ErrOverloaded, e.Ledger)
 }
 
-func (shedError) Unwrap() error { return ErrOverloaded }
+// Unwrap returns ErrOverloaded.
+func (ShedError) Unwrap() error { return ErrOverloaded }
 
 // getLimiterRoute describes an order by its first input. Without its state, the source stands in for the issuer.
 func (r *Request) getLimiterRoute() (route tracking.Route, isOrder bool) {
@@ -54,7 +55,7 @@ func (c *Client) CheckLoad(request *Request) error {
 	}
 	bottleneck, isShed := c.limiter.CheckRoute(time.Since(clockOrigin), route)
 	if isShed {
-		return shedError(bottleneck)
+		return ShedError{bottleneck}
 	}
 	return nil
 }
@@ -73,7 +74,7 @@ func (c *Client) admitOperation(op *operation, request *Request) error {
 	permit, bottleneck, isShed := c.limiter.AcquirePermit(time.Since(clockOrigin), route)
 	if isShed {
 		c.inFlight.Add(-1)
-		return shedError(bottleneck)
+		return ShedError{bottleneck}
 	}
 	op.permit = permit
 	return nil

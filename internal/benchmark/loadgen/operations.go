@@ -78,6 +78,9 @@ func (w *worker) prepareTask(current *task) error {
 		w.readReceipt(current.destination, current.inputs[0].state.ID, current.onView)
 		return nil
 	}
+	if w.maybeQueueBehindShedTasks(current) {
+		return nil
+	}
 	request := &w.scratch[len(w.attempts)]
 	if w.History != nil {
 		request = new(client.Request)

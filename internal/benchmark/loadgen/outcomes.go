@@ -30,7 +30,7 @@ func (r *runner) handleCallError(current *task, err error) {
 		return
 	}
 	if errors.Is(err, client.ErrOverloaded) && r.shouldRepeatCall(err) {
-		r.queueRetry(current)
+		r.queueShedTask(current, err)
 	} else {
 		r.finishTask(current, err)
 	}
@@ -105,7 +105,7 @@ func (r *runner) refreshInputs(current *task, index int) {
 	switch {
 	case index < len(current.inputs):
 	case current.wasBlocked:
-		r.queueRetry(current)
+		r.queueBlockedTask(current)
 		return
 	default:
 		r.ready.pushTasks(current)

@@ -33,7 +33,8 @@ const (
 
 // scheduler starts each task when it is due and all earlier tasks on its receipts have finished.
 type scheduler struct {
-	ready readyQueue
+	ready      readyQueue
+	shedQueues [label.MaxLedgers]shedQueues
 	// clockOrigin changes only while no task runs.
 	clockOrigin  time.Time
 	setupCPUTime time.Duration
@@ -56,14 +57,13 @@ type scheduler struct {
 	phase         string
 	finishedCount int
 	finishedTasks []*task
-	shed, blocked retryQueue
+	blocked       blockedQueue
 	measurements  *Measurements
 	// transferCounts is by ledger, as of the last updateWeightLimit.
 	transferCounts [label.MaxLedgers]uint64
 }
 
 func (s *scheduler) initScheduler() {
-	s.shed.minRetryCount, s.blocked.minRetryCount = minShedRetryCount, minBlockedRetryCount
 	s.issueBatches, s.measurements = map[int]*task{}, newMeasurements()
 	s.clockOrigin, s.phase, s.weightDropped.L = time.Now(), "set-up", &s.mutex
 	s.weightLimit.Store(maxWeight)
@@ -267,7 +267,7 @@ func (r *runner) finishTask(finished *task, err error) {
 		r.measurements.addSample(r.clockOrigin.Add(now), &measured, r.ExcludedLedgers)
 	}
 	r.measurements.MaxLabelEntries = max(r.measurements.MaxLabelEntries, finished.labelEntryCount)
-	r.selectRetryQueue(finished).finishedCount++
+	r.blocked.recordFinished(finished)
 	r.finishedCount, r.finishedTasks = r.finishedCount+finished.countLines(), append(r.finishedTasks, finished)
 	if r.weight.Add(-finished.weight) <= r.awaitedWeight {
 		r.weightDropped.Signal()

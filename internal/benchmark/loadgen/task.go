@@ -59,6 +59,8 @@ type task struct {
 	retryCount   int
 	// wasBlocked means that an attempt was refused because a ledger was down.
 	wasBlocked bool
+	// lastShedQueue is nil unless an attempt was shed.
+	lastShedQueue *shedQueue
 	// sampledOrder is nil unless the replicas trace the current attempt.
 	sampledOrder *SampledOrder
 }
