@@ -25,6 +25,9 @@ func (s *session) submitBatch(ctx context.Context, operation wallet.BatchOperati
 	if err != nil {
 		return err
 	}
+	for index := range batch.Spent {
+		s.env.printProgress("Receipt %v is %v, expected ACTIVE.", batch.Spent[index].State.ID, batch.Spent[index].Status)
+	}
 	if len(batch.Requests) == 1 {
 		return s.submitRequest(ctx, batch.Requests[0])
 	}

@@ -35,7 +35,7 @@ func DescribeLedgers(manifest *proof.Manifest, ledgers label.Set) string {
 func explainTerms(manifest *proof.Manifest, terms *receipt.Terms) (sentences []string) {
 	if terms.HasFreeze() {
 		sentences = append(sentences, fmt.Sprintf("FROZEN: nobody can sell, split or redeem this receipt. From %s on, the authority and its issuers can reassign it.",
-			terms.Freeze.Since.Add(manifest.GetNoticePeriod()).Time().Format(time.RFC3339)))
+			terms.Freeze.Since.Add(manifest.GetNoticePeriod()+time.Second-time.Microsecond).Time().Format(time.RFC3339)))
 	}
 	switch {
 	case !terms.HasLock():

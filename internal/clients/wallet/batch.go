@@ -29,7 +29,10 @@ type BatchOperation interface {
 // Batch holds the orders of a BatchOperation.
 type Batch struct {
 	Requests []*client.Request
-	// ExpectsRefusal means that the first request has an input that is not ACTIVE, or whose terms exclude it.
+	// Spent has the selected receipts that are no longer live. If there is one, Requests has only the order
+	// for the first of them, which gets a certified refusal, and no other receipt changes.
+	Spent []client.Receipt
+	// ExpectsRefusal means that the first request has an input that is OUTGOING, or whose terms exclude it.
 	ExpectsRefusal bool
 }
 
@@ -72,6 +75,9 @@ func (w *Wallet) buildSingleOrder(ctx context.Context, operation BatchOperation,
 	if err != nil {
 		return nil, err
 	}
+	if len(batch.Spent) > 0 && canSign == nil {
+		return nil, NewInputError("receipt %v is %v, expected ACTIVE", batch.Spent[0].State.ID, batch.Spent[0].Status)
+	}
 	if count := len(batch.Requests); count > 1 {
 		return nil, NewInputError("the receipts need %d orders, expected 1: an order has up to %d receipts, all at one ledger", count, receipt.MaxInputs)
 	}
@@ -92,27 +98,36 @@ func (w *Wallet) buildUnsignedBatch(ctx context.Context, operation BatchOperatio
 	if err != nil {
 		return nil, err
 	}
+	batch := new(Batch)
+	for index := range found {
+		if !found[index].Status.IsLive() {
+			batch.Spent = append(batch.Spent, found[index])
+		}
+	}
+	if len(batch.Spent) > 0 && len(found) > 1 { // The last state of each would take a query of an archive.
+		found, options.FromOwners, options.ExpectedVersions = batch.Spent[:1], nil, nil
+	}
 	states, err := w.getInputStates(ctx, found, &options)
 	if err != nil {
 		return nil, err
 	}
-	requests, err := operation.buildOrders(w, states, options)
+	batch.Requests, err = operation.buildOrders(w, states, options)
 	if err != nil {
 		return nil, err
 	}
-	isInactive := map[receipt.ID]bool{}
+	isOutgoing := map[receipt.ID]bool{}
 	for index := range found {
-		if found[index].Status != message.StatusActive {
-			isInactive[found[index].State.ID] = true
+		if found[index].Status == message.StatusOutgoing {
+			isOutgoing[found[index].State.ID] = true
 		}
 	}
-	refusedIndex := slices.IndexFunc(requests, func(request *client.Request) bool {
-		return request.CheckTerms(w.Client.Manifest()) != nil || slices.ContainsFunc(request.InputStates, func(state receipt.State) bool { return isInactive[state.ID] })
-	})
-	if refusedIndex > 0 {
-		requests[0], requests[refusedIndex] = requests[refusedIndex], requests[0]
+	for index, request := range batch.Requests {
+		if request.CheckTerms(w.Client.Manifest()) != nil || slices.ContainsFunc(request.InputStates, func(state receipt.State) bool { return isOutgoing[state.ID] }) {
+			batch.Requests[0], batch.Requests[index], batch.ExpectsRefusal = request, batch.Requests[0], true
+			break
+		}
 	}
-	return &Batch{Requests: requests, ExpectsRefusal: refusedIndex >= 0}, nil
+	return batch, nil
 }
 
 func (w *Wallet) locateSelection(ctx context.Context, selection *Selection) ([]client.Receipt, error) {

@@ -123,7 +123,7 @@ type Freeze struct{ Selection }
 
 // BuildRequest implements Operation.
 func (f *Freeze) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
-	return w.signOrder(w.buildSingleOrder(ctx, f, nil))
+	return w.signOrder(w.buildSingleOrder(ctx, f, w.newSignerCheck()))
 }
 
 func (*Freeze) buildOrders(w *Wallet, states []receipt.State, options client.Options) ([]*client.Request, error) {
@@ -135,7 +135,7 @@ type Unfreeze struct{ Selection }
 
 // BuildRequest implements Operation.
 func (u *Unfreeze) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
-	return w.signOrder(w.buildSingleOrder(ctx, u, nil))
+	return w.signOrder(w.buildSingleOrder(ctx, u, w.newSignerCheck()))
 }
 
 func (*Unfreeze) buildOrders(w *Wallet, states []receipt.State, options client.Options) ([]*client.Request, error) {
@@ -150,7 +150,7 @@ type Reassign struct {
 
 // BuildRequest implements Operation.
 func (r *Reassign) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
-	return w.signOrder(w.buildSingleOrder(ctx, r, nil))
+	return w.signOrder(w.buildSingleOrder(ctx, r, w.newSignerCheck()))
 }
 
 func (r *Reassign) buildOrders(w *Wallet, states []receipt.State, options client.Options) ([]*client.Request, error) {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,6 +26,7 @@ func TestFreezes(t *testing.T) {
 	p.runSubtest(t, "freeze and unfreeze", testFreezeAndUnfreeze)
 	p.runSubtest(t, "lost key", testReassignmentAfterLostKey)
 	p.runSubtest(t, "owner with an open order", testFreezeOfOwnerWithOpenOrder)
+	p.runSubtest(t, "owner who keeps selling", testFreezeOfOwnerWhoKeepsSelling)
 	p.runSubtest(t, "longer notice period", testLongerNoticePeriod)
 	p.devnet.runCommand("reconcile")
 }
@@ -106,6 +109,45 @@ func testFreezeOfOwnerWithOpenOrder(t *testing.T, p *termsParties) {
 	requireRefusal(t, outcome, err, message.ReasonFrozen)
 	repeated := runForResult[display.OwnerFreeze](p.devnet, "freeze", "--owner", address, "--reference", "default")
 	requireDeepEqual(t, "counts of frozen receipts and of orders", [2]int{len(repeated.Receipts), len(repeated.Orders)}, [2]int{3, 1})
+}
+
+// testFreezeOfOwnerWhoKeepsSelling moves each receipt between the ledgers until an order is refused, and sells it after as many moves as its index.
+func testFreezeOfOwnerWhoKeepsSelling(t *testing.T, p *termsParties) {
+	const receiptCount = 200
+	member, buyer := p.devnet.newOwner(), identity.GetPublicKey(identity.GenerateKey())
+	var sellers sync.WaitGroup
+	var soldCount atomic.Int64
+	ctx := newContext(t)
+	for index, view := range member.issueReceipts(0, receiptCount) {
+		sellers.Go(func() {
+			for state, moveCount := view.State, 0; state.Owner != buyer; moveCount++ {
+				recipient := state.Owner
+				if moveCount == index {
+					recipient = buyer
+				}
+				request, err := member.sdk.BuildTransfer([]receipt.State{state}, (state.Controller+1)%3, recipient, client.Options{})
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				request.Sign(member.signer)
+				outcome, _ := member.sdk.Submit(ctx, request) // The counts below show a failure.
+				if outcome.Status != client.Saved {
+					return
+				}
+				state = outcome.Receipts[0].State
+			}
+			soldCount.Add(1)
+		})
+	}
+	address := receipt.PublicKey(member.signer.PublicKey()).Address().String()
+	frozen := runForResult[display.OwnerFreeze](p.devnet, "freeze", "--owner", address, "--reference", "default").Receipts
+	sellers.Wait()
+	requireDeepEqual(t, "count of frozen and sold receipts", len(frozen)+int(soldCount.Load()), receiptCount)
+	p.devnet.requireHoldings("--owner", address, listReceiptIDs(frozen)...)
+	for _, held := range runForResult[display.Outcome](p.devnet, "holdings", "--owner", address).Receipts {
+		requireDeepEqual(t, "receipt is frozen", held.Freeze != nil, true)
+	}
 }
 
 func testLongerNoticePeriod(t *testing.T, p *termsParties) {

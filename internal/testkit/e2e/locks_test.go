@@ -165,6 +165,10 @@ func testLockInSeveralOrders(t *testing.T, p *termsParties) {
 
 	p.buyer.runCommand(append(lock, ids[len(ids)-1])...)
 	p.buyer.requireRefusal("locked", ids[len(ids)-1], append(lock, ids...)...)
+	spent := p.devnet.issueCopper("0", p.addresses["buyer"])
+	remainder := p.buyer.runForOutcome(0, "split", spent, "--quantity", "25t").Receipts[0].ID.String()
+	requireContains(t, p.buyer.requireExitCode(3, append(lock, ids[0], remainder, spent)...).stderr, spent+" is CONSUMED")
+	requireContains(t, p.buyer.requireExitCode(1, "order", "create", "--unlock", remainder+","+spent, "--output", "unlock.json").stderr, spent+" is CONSUMED")
 	p.seller.requireHoldings("--holder", "seller", ids[len(ids)-1])
 
 	locked := runForResult[display.BatchOutcome](p.buyer, append(lock, ids[:len(ids)-1]...)...)
