@@ -6,8 +6,14 @@ import (
 	"slices"
 )
 
-// maxSearchSteps bounds the search of one file to about a second. Its time can be exponential in the number of trades.
-const maxSearchSteps = 5_000_000
+// The time of a search can be exponential in the number of trades. These limits bound that of one file to about two seconds.
+const (
+	// maxOrderedSteps ends the attempt that prefers file order.
+	maxOrderedSteps = 5_000_000
+	// An early wrong choice can cost all of those, so short attempts with random choices follow.
+	restartSteps   = 200_000
+	maxSearchSteps = 2 * maxOrderedSteps
+)
 
 // orderSearch orders by backtracking the trades that the greedy linker could not.
 type orderSearch struct {
@@ -18,7 +24,10 @@ type orderSearch struct {
 	failedStates map[uint64]bool
 	// blockedTarget stays the target until it is linked, so that backtracking skips the choices that do not affect it.
 	blockedTarget *Trade
-	stepCount     int
+	// The attempt ends once stepCount exceeds stepLimit.
+	stepCount, stepLimit int
+	// random is nil in the first attempt.
+	random *rand.Rand
 }
 
 // relinkGroups replaces the links of each group of connected trades that has an unlinked one.
@@ -90,7 +99,14 @@ func (s *orderSearch) findOrder(group []*Trade, chains []*chain) bool {
 	for index, c := range chains {
 		holders[index], c.holder = c.holder, c.firstHolder
 	}
+	s.stepLimit = maxOrderedSteps
 	isFound := s.completeOrder(group)
+	// A fixed seed gives a file that is sent again the same order.
+	s.random, group = rand.New(rand.NewPCG(0, 0)), slices.Clone(group)
+	for !isFound && s.stepCount > s.stepLimit && s.stepCount <= maxSearchSteps {
+		s.stepLimit, s.blockedTarget = s.stepCount+restartSteps, nil
+		isFound = s.completeOrder(s.maybeShuffleTrades(group))
+	}
 	for index, c := range chains {
 		c.holder = holders[index]
 	}
@@ -138,8 +154,8 @@ func (s *orderSearch) completeOrder(group []*Trade) bool {
 		s.blockedTarget = nil
 	}
 	target := cmp.Or(s.blockedTarget, group[0])
-	for _, trade := range s.listCandidates(target) {
-		if s.stepCount > maxSearchSteps {
+	for _, trade := range s.maybeShuffleTrades(s.listCandidates(target)) {
+		if s.stepCount > s.stepLimit {
 			break
 		}
 		s.order = append(s.order, trade)
@@ -150,8 +166,15 @@ func (s *orderSearch) completeOrder(group []*Trade) bool {
 		s.order = s.order[:len(s.order)-1]
 		s.setLinked(trade, false)
 	}
-	s.failedStates[s.stateHash], s.blockedTarget = true, cmp.Or(s.blockedTarget, target)
+	s.failedStates[s.stateHash], s.blockedTarget = s.stepCount <= s.stepLimit, cmp.Or(s.blockedTarget, target)
 	return false
+}
+
+func (s *orderSearch) maybeShuffleTrades(trades []*Trade) []*Trade {
+	if s.random != nil {
+		s.random.Shuffle(len(trades), func(first, second int) { trades[first], trades[second] = trades[second], trades[first] })
+	}
+	return trades
 }
 
 func (s *orderSearch) setLinked(trade *Trade, isLinked bool) {
@@ -192,7 +215,7 @@ func (s *orderSearch) hasUnreachableSale(use input) bool {
 // All others commute with them, so if an order exists, one starts with a candidate.
 func (s *orderSearch) listCandidates(target *Trade) (candidates []*Trade) {
 	isVisited := map[*Trade]bool{}
-	for queue := []*Trade{target}; len(queue) > 0 && s.stepCount <= maxSearchSteps; queue = queue[1:] {
+	for queue := []*Trade{target}; len(queue) > 0 && s.stepCount <= s.stepLimit; queue = queue[1:] {
 		if trade := queue[0]; !isVisited[trade] {
 			related, canRun := s.listRelatedTrades(trade)
 			queue, isVisited[trade] = append(queue, related...), true

@@ -84,6 +84,13 @@ func TestSearchKeepsOutputsAndFileOrder(t *testing.T) {
 	}
 }
 
+func TestSearchRestartsAfterAnEarlyWrongChoice(t *testing.T) {
+	for seed := range uint64(6) {
+		requireValidOrder(t, formatShuffledBaskets(seed, 5, 50))
+		requireValidOrder(t, formatShuffledBaskets(seed, 50, 100))
+	}
+}
+
 func TestManyShuffledBasketsOfFewReceiptsAreOrdered(t *testing.T) {
 	knownbug.ExpectFailure(t, "no order was found", func(t *testing.T) { requireValidOrder(t, formatShuffledBaskets(0, 20, 100)) })
 }
