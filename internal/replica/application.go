@@ -118,7 +118,7 @@ func (a application) CommitBlock(block *consensus.Block, certified *proof.Certif
 
 	a.queries.RecordActivity(block.Height, result.OwnerKeys)
 	a.watches.HandleCommit(events)
-	a.pool.RemoveCommitted()
+	a.pool.RemoveCommitted(result.HasUndecidedOrder)
 	result.ReadPoint.Resolve(true)
 	// Consensus may execute the next block before it returns to Advance.
 	a.queries.ServeDeferred()

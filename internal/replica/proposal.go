@@ -54,8 +54,8 @@ func (r *Replica) maybePropose() clock.Instant {
 	if !isLate || r.pool.QueuedCount() < execution.ParallelChunkSize {
 		r.pool.AdmitArrivals()
 	}
-	if !isLate && r.pool.IsVerifyingArrivalBefore(proposalTime) {
-		return next // That request would otherwise wait for a whole interval.
+	if !isLate && r.pool.QueuedCount() < blockdata.MaxRequests/2 && r.pool.IsVerifyingArrivalBefore(proposalTime) {
+		return next // That request would otherwise wait for a whole interval. A burst does not hold up a large block.
 	}
 	if r.needsProposal() {
 		r.core.Propose(r.loop.Reading())
@@ -81,13 +81,7 @@ func (r *Replica) buildPayload() ([]byte, *execution.Inputs) {
 }
 
 func (r *Replica) maybeAdmitArrivals() {
-	now := r.loop.Now()
-	if now < r.pool.NextAdmissionTime() {
-		return
-	}
-	r.pool.AdmitArrivals()
-	// A busy leader that waits for its followers also verifies the next block's deliveries meanwhile.
-	if r.core.IsLeader() && r.core.HasProposal() && now >= r.pacer.NextProposalTime() {
-		r.endpoint.SelectDeliveries(blockdata.MaxDeliveryBytes)
+	if r.loop.Now() >= r.pool.NextAdmissionTime() {
+		r.pool.AdmitArrivals()
 	}
 }

@@ -27,6 +27,8 @@ type Result struct {
 	DisputeCount uint64
 	// OwnerKeys is the result of ledger.Ledger.CopyOwnerKeys.
 	OwnerKeys []uint64
+	// HasUndecidedOrder is that of ledger.Ledger.
+	HasUndecidedOrder bool
 	// ExecutedRequests is the result of ledger.Ledger.ListExecutedRequests.
 	ExecutedRequests []ledger.PreparedRequest
 	Summary          *Summary
@@ -122,7 +124,7 @@ func (e *Engine) applyInputs(block *consensus.Block, inputs *Inputs, rulesVersio
 		batches := e.applyDeliveries(inputs)
 		context := ledger.BlockContext{Height: block.Height, Time: block.Time, Unresponsive: e.channels.Unresponsive(), RulesVersion: rulesVersion}
 		e.executor.ExecuteBlock(context, inputs.Requests, batches, e.executed)
-		e.executed.OwnerKeys = e.ledger.CopyOwnerKeys()
+		e.executed.OwnerKeys, e.executed.HasUndecidedOrder = e.ledger.CopyOwnerKeys(), e.ledger.HasUndecidedOrder()
 	})
 }
 

@@ -124,6 +124,9 @@ func (l *Ledger) ExecuteBlock(inputs BlockContext, requests []PreparedRequest, b
 // block. They do not go to Output.AddIndexKey, whose keys all releases must agree on.
 func (l *Ledger) CopyOwnerKeys() []uint64 { return slices.Clone(l.context.OwnerKeys) }
 
+// HasUndecidedOrder reports whether the last executed block may have left one of its orders undecided at this source.
+func (l *Ledger) HasUndecidedOrder() bool { return l.context.HasUndecidedOrder }
+
 // OldestNeededHeight returns a lower bound on the heights of the blocks that the archive must keep, or math.MaxUint64. They are
 // the blocks of open orders, and those that prove a received statement: an invalid one, or the one that produced an unconfirmed receipt.
 func (l *Ledger) OldestNeededHeight() uint64 {

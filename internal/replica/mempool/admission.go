@@ -112,6 +112,7 @@ func (p *Pool) StartVerification() {
 	var verified *verifiedBatch
 	p.loop.RunWithoutTables(func() { verified = p.verifyBatch(batch) }, func() {
 		p.verifying = nil
+		p.StartVerification()
 		p.checkBatch(verified)
 	})
 }
@@ -128,6 +129,8 @@ type checkResult struct {
 	err error
 	// decidedHeight is set with ledger.ErrAlreadyDecided.
 	decidedHeight uint64
+	// isUndecided spares the watch its own lookup.
+	isUndecided bool
 }
 
 // verifyBatch is safe on any thread.
@@ -148,9 +151,10 @@ func (p *Pool) verifyBatch(batch []arrival) *verifiedBatch {
 func (p *Pool) checkBatch(batch *verifiedBatch) {
 	blockTime, readHeight := p.config.Engine.NextBlockTime(), uint64(0)
 	p.loop.ReadTables(func() {
-		readHeight = p.config.Engine.GetReadPoint().Height
+		point := p.config.Engine.GetReadPoint()
+		readHeight = point.Height
 		for start := 0; start < len(batch.requests); start += prefetchDistance {
-			p.checkRequests(batch.requests[start:min(start+prefetchDistance, len(batch.requests))], batch.results[start:], blockTime)
+			p.checkRequests(batch.requests[start:min(start+prefetchDistance, len(batch.requests))], batch.results[start:], blockTime, point.Time)
 		}
 	}, func() {
 		switch {
@@ -164,16 +168,19 @@ func (p *Pool) checkBatch(batch *verifiedBatch) {
 }
 
 // checkRequests needs the tables, and nothing else of p.
-func (p *Pool) checkRequests(requests []pooledRequest, results []checkResult, blockTime receipt.Timestamp) {
+func (p *Pool) checkRequests(requests []pooledRequest, results []checkResult, blockTime, readTime receipt.Timestamp) {
 	state := p.config.Ledger
 	for index := range requests {
 		state.PrefetchDecision(&requests[index].ID)
 	}
 	for index := range requests {
 		request, result := &requests[index], &results[index]
-		result.err = state.CheckRequest(&request.PreparedRequest, blockTime)
+		*result = checkResult{err: state.CheckRequest(&request.PreparedRequest, blockTime)}
 		if errors.Is(result.err, ledger.ErrAlreadyDecided) {
 			result.decidedHeight = state.FindRequestHeight(request.ID)
+		} else if result.err == nil && readTime <= request.ID.Deadline() {
+			height, _ := state.FindDecision(request.ID)
+			result.isUndecided = height == 0
 		}
 		if classifyRequest(request.Encoded) == largeClass {
 			request.awaitedPeers = new(state.ListAwaitedLedgers(request.Encoded))
@@ -287,7 +294,7 @@ func (p *Pool) admitRequest(entry *arrival, request *ledger.PreparedRequest, res
 	}
 	if entry.needsResponse() {
 		entry.Session.ChargeMemory(session.EntryOverheadBytes)
-		p.config.Watches.AddWatch(entry.Reply, request.ID)
+		p.config.Watches.AddWatch(entry.Reply, request.ID, result.isUndecided)
 	}
 	return needsBlock
 }

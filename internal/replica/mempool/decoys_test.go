@@ -71,7 +71,7 @@ func TestRequestsThatFillTheWindowDoNotStarveLightClient(t *testing.T) {
 		}
 		kinds = append(kinds, block[0].Request().Kind)
 		f.MarkCommitted(block)
-		f.RemoveCommitted()
+		f.RemoveCommitted(false)
 	}
 	if expected := slices.Repeat([]message.RequestKind{message.RequestUpdateManifest, message.RequestRead}, 2); !slices.Equal(kinds, expected) {
 		t.Errorf("the windows start with %v, expected %v", kinds, expected)

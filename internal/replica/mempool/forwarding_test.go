@@ -63,7 +63,7 @@ func TestOwnRequestOvertakesLightClients(t *testing.T) {
 	for _, request := range selectQuota(f.getForwardWindow()) {
 		request.isCommitted = true
 	}
-	f.RemoveCommitted()
+	f.RemoveCommitted(false)
 	if index := slices.Index(f.getForwardWindow(), own); index != 4 {
 		t.Errorf("the replica's request has index %d in the window, expected 4: behind only those already forwarded", index)
 	}

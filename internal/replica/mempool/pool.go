@@ -11,6 +11,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/idmap"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -39,6 +40,7 @@ type Engine interface {
 type Ledger interface {
 	PrefetchDecision(id *receipt.OrderID)
 	CheckRequest(request *ledger.PreparedRequest, now receipt.Timestamp) error
+	FindDecision(id receipt.OrderID) (height uint64, decided state.DecisionState)
 	FindRequestHeight(id receipt.OrderID) uint64
 	ListAwaitedLedgers(encoded []byte) label.Set
 	// HasUnconfirmedInput reports whether an encoded order has an ACTIVE input here that an issuer has yet to confirm.
@@ -49,7 +51,8 @@ type Ledger interface {
 type Watches interface {
 	PrefetchWatch(id *receipt.OrderID)
 	// AddWatch answers to with the decision on id, and then refunds session.EntryOverheadBytes.
-	AddWatch(to session.Reply, id receipt.OrderID)
+	// isUndecided means that no block that has committed so far has a decision on id.
+	AddWatch(to session.Reply, id receipt.OrderID, isUndecided bool)
 }
 
 // Config is what New needs.
@@ -219,10 +222,13 @@ func (p *Pool) MarkCommitted(committed []ledger.PreparedRequest) {
 }
 
 // RemoveCommitted drops the marked requests after their block's commit. CreditProgress must follow.
-func (p *Pool) RemoveCommitted() {
+func (p *Pool) RemoveCommitted(hasUndecidedOrder bool) {
 	p.committedQuotaCount = p.CountCommittedQuotas()
 	p.updateBacklogLimits()
-	orders := p.listCommittedOrders()
+	var orders []*pooledRequest
+	if hasUndecidedOrder {
+		orders = p.listCommittedOrders()
+	}
 	p.adoptState(func(request *pooledRequest) bool { return request.isCommitted })
 	p.retryUndecidedOrders()
 	p.keepUndecidedOrders(orders)

@@ -53,7 +53,7 @@ func newFixture(t *testing.T, leader fixedLeader, maxPendingBytes int) *fixture 
 
 func (*fixture) PrefetchWatch(*receipt.OrderID) {}
 
-func (f *fixture) AddWatch(to session.Reply, _ receipt.OrderID) {
+func (f *fixture) AddWatch(to session.Reply, _ receipt.OrderID, _ bool) {
 	f.watchCount++
 	to.Session.ChargeMemory(-session.EntryOverheadBytes)
 }
@@ -74,7 +74,7 @@ func TestPoolKeepsOneCopyOfEachValidRequestUntilItEnds(t *testing.T) {
 		"commit": func(f *fixture) {
 			requests, _ := f.SelectRequests(blockdata.MaxRequestWeight)
 			f.MarkCommitted(requests)
-			f.RemoveCommitted()
+			f.RemoveCommitted(false)
 		},
 		"expiry": func(f *fixture) {
 			f.host.AdvanceTime(2 * time.Minute)
@@ -213,7 +213,7 @@ func TestProposedRequestsAreSelectedAgainOnlyIfTheirBlockOmitsThemOrIsDiscarded(
 	expectSelection(2)
 	engine.height++
 	f.MarkCommitted(firstBlock[:1])
-	f.RemoveCommitted()
+	f.RemoveCommitted(false)
 	expectSelection(1)
 	f.ClearProposed()
 	expectSelection(1, 2)

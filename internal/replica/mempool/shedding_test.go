@@ -21,7 +21,7 @@ func (f *fixture) runBlocks(blockTime time.Duration, offeredCount, capacity int)
 		f.host.AdvanceTime(blockTime)
 		maxDelay = max(maxDelay, f.loop.Now().Sub(f.OldestPendingTime()))
 		f.MarkCommitted(requests)
-		f.RemoveCommitted()
+		f.RemoveCommitted(false)
 		committedCount += len(requests)
 	}
 	return committedCount, maxDelay

@@ -22,7 +22,7 @@ func (l *confirmingLedger) HasUnconfirmedInput([]byte) bool { return !l.isConfir
 func (f *fixture) commitQueue() {
 	requests, _ := f.SelectRequests(blockdata.MaxRequestWeight)
 	f.MarkCommitted(requests)
-	f.RemoveCommitted()
+	f.RemoveCommitted(true)
 	f.admitAll()
 }
 

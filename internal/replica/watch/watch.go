@@ -160,15 +160,15 @@ func (s *Set) HandleWatches(from *session.Session, entries []*api.Watch) {
 			to.SendError(api.ErrorCode_INVALID, err)
 		case !to.ReserveMemory(session.EntryOverheadBytes):
 		default:
-			s.addWaiter(parsed, receipt.OrderID(entry.OrderId), entry.IsRegistration)
+			s.addWaiter(parsed, watch{id: receipt.OrderID(entry.OrderId), isRegistration: entry.IsRegistration, isNew: true})
 		}
 	}
 }
 
 // AddWatch answers to with the decision on id, now or later. The caller has
-// charged session.EntryOverheadBytes.
-func (s *Set) AddWatch(to session.Reply, id receipt.OrderID) {
-	s.addWaiter(waiter{Reply: to}, id, false)
+// charged session.EntryOverheadBytes. With isUndecided, it knows that no committed block has a decision on id.
+func (s *Set) AddWatch(to session.Reply, id receipt.OrderID, isUndecided bool) {
+	s.addWaiter(waiter{Reply: to}, watch{id: id, isNew: !isUndecided, isComplete: isUndecided})
 }
 
 // PrefetchWatch speeds up a later AddWatch.
@@ -181,17 +181,20 @@ func (s *Set) selectWatches(isRegistration bool) *watchesByID {
 	return &s.decisions
 }
 
-func (s *Set) addWaiter(to waiter, id receipt.OrderID, isRegistration bool) {
-	byID := s.selectWatches(isRegistration)
-	if existing := byID.Get(&id); existing != nil {
+// addWaiter starts a watch like initial, unless there is one.
+func (s *Set) addWaiter(to waiter, initial watch) {
+	byID := s.selectWatches(initial.isRegistration)
+	w := new(initial)
+	if existing := byID.Get(&w.id); existing != nil {
 		existing.addWaiter(to)
 		return
 	}
-	w := &watch{id: id, isRegistration: isRegistration, isNew: true}
 	w.waiters = append(w.storage[:0], to)
 	byID.Add(w)
 	s.queue = append(s.queue, w)
-	s.newWatches = append(s.newWatches, newWatch{watch: w, startHeight: s.engine.CommittedHeight()})
+	if w.isNew {
+		s.newWatches = append(s.newWatches, newWatch{watch: w, startHeight: s.engine.CommittedHeight()})
+	}
 }
 
 // CancelWatch removes the waiter to of request id without a response. The watch of a decision that needs the

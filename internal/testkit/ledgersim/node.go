@@ -107,6 +107,12 @@ func (w *world) executeBlock(target *node, encodedRequests [][]byte, batches []l
 		}
 	}
 	w.requireNoError(target.store.Commit())
+	for _, request := range target.ListExecutedRequests(requests) {
+		isUndecided := target.CheckRequest(&request, block.Time) == nil && target.HasUnconfirmedInput(request.Encoded)
+		if isUndecided && !target.HasUndecidedOrder() {
+			w.requireNoError(fmt.Errorf("%w: block %d of ledger %d does not report its undecided order %v", soundness.ErrViolation, block.Height, target.ID(), request.ID))
+		}
+	}
 	for index := range batches {
 		batches[index].Release()
 	}

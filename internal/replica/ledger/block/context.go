@@ -41,6 +41,8 @@ type Context struct {
 	Output Output
 	// OwnerKeys holds the index key of every owner whose feed may have an event of the block.
 	OwnerKeys []uint64
+	// HasUndecidedOrder is set if the block may have left one of its orders undecided at this source.
+	HasUndecidedOrder bool
 
 	// workBytes counts toward PhaseWorkBytes.
 	workBytes int
@@ -62,7 +64,7 @@ func (c *Context) BeginBlock(inputs Inputs, output Output) {
 	c.RefreshCache()
 	c.Block, c.Output, c.OwnerKeys = inputs, output, c.OwnerKeys[:0]
 	c.Block.Unresponsive = inputs.Unresponsive.Union(c.Retired)
-	c.workBytes, c.prunedDecisionCount = 0, 0
+	c.workBytes, c.prunedDecisionCount, c.HasUndecidedOrder = 0, 0, false
 	c.AdvanceChannelClock(c.ID, inputs.Time)
 }
 

@@ -15,7 +15,7 @@ type Mark struct {
 func (c *Context) BeginPartition(parent *Context, output Output, budgetBytes int) {
 	c.ResetPartition()
 	c.Block, c.Output, c.OwnerKeys = parent.Block, output, c.OwnerKeys[:0]
-	c.PhaseWorkBytes, c.workBytes = budgetBytes, 0
+	c.PhaseWorkBytes, c.workBytes, c.HasUndecidedOrder = budgetBytes, 0, false
 }
 
 // GetMark takes a partition, between two steps.
@@ -28,12 +28,13 @@ func (c *Context) RevertToMark(mark Mark) {
 	c.localMessages, c.nextLocalIndex = c.localMessages[:0], 0
 }
 
-// MergePartitions is that of state.State, and also takes over the work and the OwnerKeys of partitions.
+// MergePartitions is that of state.State, and also takes over the work, the OwnerKeys and HasUndecidedOrder of partitions.
 func (c *Context) MergePartitions(partitions []*Context, other table.Task, runParallel func(count int, work func(index int))) {
 	states := make([]*state.State, len(partitions))
 	for index, partition := range partitions {
 		states[index] = partition.State
 		c.workBytes, c.OwnerKeys = c.workBytes+partition.workBytes, append(c.OwnerKeys, partition.OwnerKeys...)
+		c.HasUndecidedOrder = c.HasUndecidedOrder || partition.HasUndecidedOrder
 	}
 	c.State.MergePartitions(states, other, runParallel)
 }

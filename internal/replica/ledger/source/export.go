@@ -21,7 +21,8 @@ func (r *Rules) HandleOrder(orderID *receipt.OrderID, encoded []byte, selector *
 	order := &r.request.Order
 	cause, isUndecided := r.checkOrder(orderID, order)
 	if isUndecided {
-		return // The replica that has its client proposes it again.
+		r.HasUndecidedOrder = true // The replica that has its client proposes it again.
+		return
 	}
 	r.OwnerKeys = indexkey.AppendRequestOwnerKeys(r.OwnerKeys, &r.request)
 	if cause.IsSet() {
