@@ -52,7 +52,7 @@ func (s *DecisionStore) bufferDecision(kind TimerKind, id *receipt.OrderID, deci
 // mergeDecisions adds those of partition to their groups, and appends the timers of the new groups.
 // The decisions of one block can thereby exceed the limits of hasRoom.
 func (s *DecisionStore) mergeDecisions(partition *DecisionStore, timers []groupTimer) []groupTimer {
-	partition.buffered.VisitWrites(func(id, _ []byte) { s.PrefetchDecision((*receipt.OrderID)(id)) })
+	partition.buffered.VisitWrites(func(id, _ []byte) { s.prefetchGroupedDecision((*receipt.OrderID)(id)) })
 	partition.buffered.VisitWrites(func(key, value []byte) {
 		id := (*receipt.OrderID)(key)
 		if isNewGroup := s.addToGroup(id, decodeDecision(value), label.LedgerID(value[decisionSize])); isNewGroup {

@@ -129,6 +129,10 @@ func (s *DecisionStore) GetDecision(id *receipt.OrderID) (result Decision) {
 // PrefetchDecision speeds up a later lookup of id.
 func (s *DecisionStore) PrefetchDecision(id *receipt.OrderID) {
 	s.individual.PrefetchAbsentNow(id[:])
+	s.prefetchGroupedDecision(id)
+}
+
+func (s *DecisionStore) prefetchGroupedDecision(id *receipt.OrderID) {
 	group := s.findGroup(computeGroupEnd(id))
 	if group != nil {
 		group.index.prefetchHash(s.hashID(getIDSuffix(id)))
