@@ -2,6 +2,7 @@ package sim
 
 import (
 	"io"
+	"sync"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/replica"
@@ -20,7 +21,15 @@ func (h concurrentHost) RunOnStage(stage eventloop.Stage, work func(), done func
 	h.Host.RunOnStage(stage, work, done)
 }
 
-// TestConcurrentStageSeeds shows, under -race, that the event loop reads nothing that a stage owns.
+func (concurrentHost) RunParallel(count int, work func(index int)) {
+	var tasks sync.WaitGroup
+	for index := range count {
+		tasks.Go(func() { work(index) })
+	}
+	tasks.Wait()
+}
+
+// TestConcurrentStageSeeds shows, under -race, that the event loop reads nothing that a stage owns, and that parallel tasks share nothing.
 func TestConcurrentStageSeeds(t *testing.T) {
 	summary := runAndReportSeeds(t, func(seed uint64, trace io.Writer) (Coverage, error) {
 		options := drawOptions([...]uint64{FirstLargeBlockSeed, FirstWindowSeed}[seed%2] + seed/2)
