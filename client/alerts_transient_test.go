@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -59,13 +60,24 @@ func TestDisputeThatEndsBetweenPollAndListingIsAlerted(t *testing.T) {
 	}
 }
 
+func TestEndedDisputeOfAnExporterThatIsEndorsedAwayIsAlerted(t *testing.T) {
+	knownbug.ExpectFailure(t, "alert count is 0", func(t *testing.T) {
+		network, cursor := startFakeNetwork(t), []byte("{}")
+		readAlertPages(t, network, api.SuspectsResult{}, label.Set{}, &cursor)
+		answered := api.SuspectsResult{Answered: map[label.LedgerID]api.AnsweredChallenge{thirdLedger: {OpenedHeight: 20, AnswerHeight: 25}}}
+		if alerts := readAlertPages(t, network, answered, label.Set{}, &cursor); len(alerts) != 3 {
+			t.Errorf("alert count is %d, expected 3", len(alerts))
+		}
+	})
+}
+
 // readAlertPages reads one alert at a time from a ledger that reports suspects, and advances the encoded AlertPosition in cursor.
 func readAlertPages(t *testing.T, network *fakeNetwork, suspects api.SuspectsResult, disputedBy label.Set, cursor *[]byte) (alerts []Alert) {
 	var ids []byte
 	views := map[receipt.ID]*message.ReceiptView{}
 	for _, id := range []receipt.ID{{1}, {2}, {3}} {
 		ids, views[id] = append(ids, id[:]...), network.newView(id, 1, destinationLedger)
-		views[id].Label.DisputedBy = disputedBy
+		views[id].Label.DisputedBy, views[id].Label.Removed = disputedBy, label.NewSet(thirdLedger)
 	}
 	arrival := message.Event{Kind: message.EventSettled, Receipts: []message.ReceiptView{*views[receipt.ID{3}]}}
 	answers := map[string]any{

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -383,6 +384,22 @@ func TestOrderOfAnEarlierReleaseIsSavedOnceItsIssuerHasTheSettlingBlock(t *testi
 			f.requireSubmission(t, expected, nil)
 		})
 	}
+}
+
+// The header names no issuers, so a destination that names only itself is not checked.
+func TestLookupByIDOfAnEarlierReleasesOrderDoesNotTrustTheIssuersOfTheDestination(t *testing.T) {
+	knownbug.ExpectFailure(t, "the order is SAVED with a false issuer", func(t *testing.T) {
+		f := newSaleFixture(t, Options{})
+		header := receipt.OrderHeader{Destination: destinationLedger, Deadline: f.request.ID.Deadline()}
+		earlier := NewOrder(f.client.Network(), receipt.Order{Header: header, Items: f.request.Order.Items}, nil)
+		earlier.InputStates = f.request.InputStates
+		f.setRequest(t, earlier)
+		f.settled.Receipts[0].State.Backing = receipt.Backing{{Issuer: destinationLedger, Quantity: receipt.Tonne}}
+		f.startReplicas()
+		if outcome, _ := f.client.GetOutcome(newContext(t, hangTimeout), earlier.ID); outcome.Status == Saved {
+			t.Error("the order is SAVED with a false issuer")
+		}
+	})
 }
 
 func TestCancelReturnsTheOutcomeOfTheOrder(t *testing.T) {

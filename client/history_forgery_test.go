@@ -135,6 +135,17 @@ func TestHistoryOfAMergeKeepsBothAssetsOfOneID(t *testing.T) {
 	}, merged, 0, 1, 2, 3, 4)
 }
 
+func TestHistoryOmitsAMergeOfSeveralForgeries(t *testing.T) {
+	knownbug.ExpectFailure(t, `has events \[0 4\], expected \[0\]`, func(t *testing.T) {
+		genuine, forged := newAssetState(1, 1, 1, 25), []receipt.State{newAssetState(1, 1, 1, 20), newAssetState(2, 1, 1, 20)}
+		var events []Event
+		for _, state := range append([]receipt.State{genuine, newAssetState(2, 1, 1, 25)}, forged...) {
+			events = append(events, newLineageEvent(message.EventSettled, 1, nil, state))
+		}
+		expectLineage(t, append(events, newLineageEvent(message.EventSettled, 2, forged, newAssetState(3, 0, 1, 40))), genuine, 0)
+	})
+}
+
 func expectSeparateExports(t *testing.T, destination label.LedgerID) {
 	var events []Event
 	for index, quantity := range []uint64{25, 2} {

@@ -67,6 +67,16 @@ func TestDetectionLimits(t *testing.T) {
 			deliver-messages
 			unblock-channels A>C
 			deliver-messages`, "D: Disputed part"},
+		"false_settle_of_a_retired_destination": {`create-ledgers A B dishonest=B mode=fast
+			issue-receipts r1 ledger=A
+			block-channels A>B
+			submit-order o1 transfer=r1 destination=B
+			forge-message Return o1 from=B to=A
+			deliver-messages
+			forge-message Settle o1 from=B to=A
+			deliver-messages
+			retire-ledgers B
+			find-registration o1 ledger=A`, "A: o1 is abandoned"},
 		"omitted_colluder": {`create-ledgers A B C D dishonest=B,C mode=fast
 			define-state first backing=A10 controller=B
 			create-order f1 transfer=first destination=C

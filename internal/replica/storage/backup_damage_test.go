@@ -10,6 +10,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 )
 
 func readAllFiles(t *testing.T, directory *memfs.FS) map[string]string {
@@ -213,6 +214,18 @@ func TestDamagedHeadsAreRefused(t *testing.T) {
 		_, err := storage.Backup(source, backup, ignoreProgress)
 		requireError(t, err, storage.ErrCorrupt)
 		requireSameFiles(t, backup, original)
+	})
+}
+
+func TestFirstBackupNoticesDeletedHeads(t *testing.T) {
+	knownbug.ExpectFailure(t, "the backup has succeeded", func(t *testing.T) {
+		source := memfs.New(1)
+		store := createStore(t, source, smallSegments)
+		commitThrough(t, store, 5)
+		requireNoError(t, errors.Join(store.WriteHeads([]byte("certificates")), source.Remove("HEADS")))
+		if _, err := storage.Backup(source, memfs.New(2), ignoreProgress); err == nil {
+			t.Error("the backup has succeeded, expected an error for the missing HEADS")
+		}
 	})
 }
 
