@@ -17,6 +17,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/api/service"
+	"github.com/tevora-clearing/tessera/internal/common/hostdial"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/common/rawsocket"
 	"github.com/tevora-clearing/tessera/proof"
@@ -91,7 +92,7 @@ func (s *session) runStream(ctx context.Context, replica *stream, target endpoin
 		grpc.WithTransportCredentials(rawSocketCredentials{credentials.NewTLS(identity.NewClientTLSConfig(s.client.keyring, target.identity.credentials, replica.id)), &replica.receivedBytes}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: connectTimeout}),
-		grpc.WithNoProxy(), grpc.WithDisableRetry(),
+		grpc.WithContextDialer(hostdial.Dial), grpc.WithDisableRetry(),
 		grpc.WithStaticStreamWindowSize(flowControlWindowBytes), grpc.WithStaticConnWindowSize(flowControlWindowBytes))
 	if err != nil {
 		return err

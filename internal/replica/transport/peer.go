@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/common/hostdial"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -25,7 +26,6 @@ const (
 	// queuedFrameOverheadBytes makes the byte limit bound the frame count too.
 	queuedFrameOverheadBytes = 64
 
-	dialTimeout    = 3 * time.Second
 	minRedialDelay = 50 * time.Millisecond
 	maxRedialDelay = time.Second
 )
@@ -171,8 +171,7 @@ func (p *peer) connectIfNeeded() error {
 	if !manifest.HasLedger(p.id.Ledger) || p.id.Index >= proof.ReplicaCount {
 		return fmt.Errorf("manifest version %d has no replica %s", manifest.Version, p.id)
 	}
-	dialer := net.Dialer{Timeout: dialTimeout}
-	dialed, err := dialer.DialContext(p.transport.ctx, "tcp", manifest.Ledgers[p.id.Ledger].Replicas[p.id.Index].Address)
+	dialed, err := hostdial.Dial(p.transport.ctx, manifest.Ledgers[p.id.Ledger].Replicas[p.id.Index].Address)
 	if err != nil {
 		return err
 	}
