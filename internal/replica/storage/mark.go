@@ -31,6 +31,16 @@ type MarkLocation struct {
 	// ReadFileIdentity returns a value that survives restarts and writes of the
 	// mark, but changes when the data directory or the mark is copied or overwritten.
 	ReadFileIdentity func() (string, error)
+	// Seal, unless nil, tells a change of the files' owner, mode or access time from a copy. Both change the file identity.
+	Seal Seal
+}
+
+// Seal is a property of the anchor and the mark that every copy or overwrite destroys.
+type Seal interface {
+	// Apply seals both files, unless their file system cannot.
+	Apply() error
+	// IsIntact reports whether both files are sealed, and are the ones that had fileIdentity.
+	IsIntact(fileIdentity string) bool
 }
 
 // MarkFile stores a replica's high-water mark, and binds it to one data directory.
@@ -84,16 +94,18 @@ func (m *MarkFile) loadMark() error {
 		return err
 	}
 	identity, err := m.location.ReadFileIdentity()
-	switch {
+	switch seal := m.location.Seal; {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
+	case seal != nil && seal.IsIntact(expectedIdentity):
+		m.fileIdentity = expectedIdentity
 	case identity == expectedIdentity:
-		// Otherwise WriteMark replaces the anchor, because a copy of this mark would match it forever.
-		if hasStamp(content) {
+		// Otherwise WriteMark seals the files. It also replaces the anchor, which a mark without a stamp would match forever.
+		if seal == nil && hasStamp(content) {
 			m.fileIdentity = identity
 		}
 	default:
-		m.bindingErr = fmt.Errorf("it or its high-water mark %s was copied, overwritten or given another owner or mode", m.location.Name)
+		m.bindingErr = fmt.Errorf("it or its high-water mark %s was copied or overwritten", m.location.Name)
 	}
 	return nil
 }
@@ -126,6 +138,11 @@ func (m *MarkFile) BindMark(mark []byte) (err error) {
 	}
 	if err := replaceFile(m.data, AnchorFileName, encodeEnvelope(anchorMagic, nil)); err != nil {
 		return err
+	}
+	if m.location.Seal != nil {
+		if err := m.location.Seal.Apply(); err != nil {
+			return err
+		}
 	}
 	m.fileIdentity, err = m.location.ReadFileIdentity()
 	if err != nil {

@@ -16,9 +16,11 @@ const maxWriteTimestampGap = 20 * time.Millisecond
 // NewMarkLocation returns the location of the operating system's file markPath,
 // as the mark of the data directory at dataPath.
 func NewMarkLocation(dataPath, markPath string) MarkLocation {
+	anchorPath := filepath.Join(dataPath, AnchorFileName)
 	return MarkLocation{
 		Directory: stampedFS{NewDirectoryFS(filepath.Dir(markPath))}, Name: filepath.Base(markPath),
-		ReadFileIdentity: func() (string, error) { return readFileIdentity(filepath.Join(dataPath, AnchorFileName), markPath) },
+		ReadFileIdentity: func() (string, error) { return readFileIdentity(anchorPath, markPath) },
+		Seal:             newSeal(anchorPath, markPath),
 	}
 }
 

@@ -34,19 +34,29 @@ func TestMarkBindingDetectsCopies(t *testing.T) {
 		command       string
 		expectedBound bool
 	}{
-		"untouched":         {"true", true},
-		"renamed_and_back":  {"mv replica/data other && mv other replica/data", true},
-		"data_overwritten":  {"cp copy/data/* replica/data/", false},
-		"data_recreated":    {"rm -r replica/data && cp -a copy/data replica/", false},
-		"all_overwritten":   {"cp -a copy/. replica/", false},
-		"all_recreated":     {"rm -r replica && cp -a copy replica", false},
-		"copy_renamed":      {"rm -r replica && mv copy replica", false},
-		"mark_replaced":     {"cp copy/mark new && mv new replica/mark", false},
-		"mark_backdated":    {"cp -p copy/mark replica/mark", false},
-		"mark_overwritten":  {"sleep 1 && cp copy/mark replica/mark", false},
-		"mark_removed":      {"rm replica/mark", false},
-		"mark_damaged":      {"echo text > replica/mark", false},
-		"released_copy_put": {"rm replica/data/ANCHOR", false},
+		"untouched":                   {"true", true},
+		"renamed_and_back":            {"mv replica/data other && mv other replica/data", true},
+		"data_overwritten":            {"cp copy/data/* replica/data/", false},
+		"data_recreated":              {"rm -r replica/data && cp -a copy/data replica/", false},
+		"all_overwritten":             {"cp -a copy/. replica/", false},
+		"all_recreated":               {"rm -r replica && cp -a copy replica", false},
+		"copy_renamed":                {"rm -r replica && mv copy replica", false},
+		"mark_replaced":               {"cp copy/mark new && mv new replica/mark", false},
+		"mark_backdated":              {"cp -p copy/mark replica/mark", false},
+		"mark_overwritten":            {"sleep 1 && cp copy/mark replica/mark", false},
+		"mark_removed":                {"rm replica/mark", false},
+		"mark_damaged":                {"echo text > replica/mark", false},
+		"group_reapplied":             {"sleep 1 && chgrp -R $(id -g) replica && chmod -R g+rw replica", true},
+		"atime_restored":              {"sleep 1 && tar --atime-preserve -cf backup.tar replica", true},
+		"data_overwritten_with_times": {"cp -a copy/data/. replica/data/", false},
+		"overwritten_then_chgrp":      {"cp -a copy/. replica/ && chgrp -R $(id -g) replica", false},
+		"mark_sparse_copy":            {"cp -p --sparse=always copy/mark replica/mark", false},
+		"mark_not_truncated":          {"dd conv=notrunc status=none if=copy/mark of=replica/mark && touch -r copy/mark replica/mark", false},
+		"mark_sector_patched":         {"sleep 1 && dd conv=notrunc status=none count=1 if=copy/mark of=replica/mark", false},
+		"archive_extracted":           {"tar -C copy -cf old.tar . && tar -C replica -xf old.tar", false},
+		"archive_overwritten":         {"tar -C copy --format=posix --sparse -cf old.tar . && tar -C replica --overwrite -xf old.tar", false},
+		"hard_linked":                 {"cp -al replica linked", false},
+		"released_copy_put":           {"rm replica/data/ANCHOR", false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -72,7 +82,7 @@ func TestUnstampedMarkIsAcceptedOnlyUntilFirstWrite(t *testing.T) {
 	requireNoError(t, errors.Join(marks.WriteMark([]byte("1")), marks.Close()))
 	unstamped, err := os.ReadFile(markPath)
 	requireNoError(t, err)
-	clear(unstamped[len(unstamped)-8:]) // Earlier releases write no stamp.
+	unstamped = append(unstamped[:504], make([]byte, 8)...) // Earlier releases write one sector without a stamp.
 	for _, expectedBound := range []bool{true, false} {
 		requireNoError(t, os.WriteFile(markPath, unstamped, 0o600))
 		marks = openMarkIn(t, root)
@@ -80,6 +90,21 @@ func TestUnstampedMarkIsAcceptedOnlyUntilFirstWrite(t *testing.T) {
 			t.Errorf("CheckBinding returned %v, expected bound to be %t", err, expectedBound)
 		}
 		requireNoError(t, errors.Join(marks.WriteMark([]byte("2")), marks.Close()))
+	}
+}
+
+func TestUnsealedMarkIsSealedAtFirstWrite(t *testing.T) {
+	root := t.TempDir()
+	requireNoError(t, openMarkIn(t, root).Close())
+	dataPath, markPath := filepath.Join(root, "replica/data"), filepath.Join(root, "replica/mark")
+	location := storage.NewMarkLocation(dataPath, markPath)
+	location.Seal = nil // As in release 877c948.
+	marks := openMark(t, storage.NewDirectoryFS(dataPath), location)
+	requireNoError(t, errors.Join(marks.WriteMark([]byte("1")), marks.Close()))
+	for range 2 {
+		marks = openMarkIn(t, root)
+		requireNoError(t, errors.Join(marks.CheckBinding(), marks.WriteMark([]byte("1")), marks.Close()))
+		requireNoError(t, exec.Command("sh", "-c", `sleep 0.1 && chmod -R g+r "$0"`, root).Run())
 	}
 }
 

@@ -1,0 +1,61 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// A sealed file ends with a hole, and has blocks allocated past its end. A tool that creates
+// or truncates the file leaves it without those blocks, and one that does neither fills the hole.
+// chown, chmod and utimes change neither (journal/mark-seal.md).
+const (
+	sealedFileBytes   = 128 << 10
+	preallocatedBytes = 2 * sealedFileBytes
+	statBlockBytes    = 512
+)
+
+type allocationSeal struct{ anchorPath, markPath string }
+
+func newSeal(anchorPath, markPath string) Seal { return allocationSeal{anchorPath, markPath} }
+
+func (s allocationSeal) Apply() error {
+	return errors.Join(sealFile(s.anchorPath), sealFile(s.markPath))
+}
+
+// sealFile keeps the first markFileBytes of the file at path.
+func sealFile(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(file.Truncate(markFileBytes), file.Truncate(sealedFileBytes))
+	// After a failure the file is not sealed, so only its file identity proves it.
+	_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, sealedFileBytes, preallocatedBytes)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+func (s allocationSeal) IsIntact(fileIdentity string) bool {
+	var anchorInode, markInode uint64
+	var anchorChangeTime int64
+	_, scanErr := fmt.Sscan(fileIdentity, &anchorInode, &anchorChangeTime, &markInode)
+	sector, readErr := os.ReadFile(s.markPath)
+	return scanErr == nil && readErr == nil && hasStamp(sector) &&
+		isFileSealed(s.anchorPath, anchorInode, anchorChangeTime) && isFileSealed(s.markPath, markInode, getStamp(sector))
+}
+
+// isFileSealed also requires that the file has inode, one name, and no write after maxWriteTime.
+func isFileSealed(path string, inode uint64, maxWriteTime int64) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	var status unix.Stat_t
+	holeOffset, err := file.Seek(0, unix.SEEK_HOLE)
+	return errors.Join(err, unix.Fstat(int(file.Fd()), &status)) == nil &&
+		status.Ino == inode && status.Nlink == 1 && status.Mtim.Nano() <= maxWriteTime &&
+		status.Size == sealedFileBytes && holeOffset < sealedFileBytes && status.Blocks*statBlockBytes >= preallocatedBytes
+}

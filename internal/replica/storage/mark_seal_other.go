@@ -1,0 +1,5 @@
+//go:build !linux
+
+package storage
+
+func newSeal(_, _ string) Seal { return nil }
