@@ -95,7 +95,7 @@ func encodeIdempotencyKey(key string) []byte {
 }
 
 func (d *database) readBindings(key []byte) (records []Record, _ error) {
-	bindings, err := readValue(d.db, key)
+	bindings, err := d.readLatestValue(key)
 	if len(bindings)%bindingBytes != 0 {
 		return nil, fmt.Errorf("a key's bindings have %d bytes, expected a multiple of %d", len(bindings), bindingBytes)
 	}
@@ -108,7 +108,7 @@ func (d *database) readBindings(key []byte) (records []Record, _ error) {
 		if !record.Exists() {
 			return nil, fmt.Errorf("a key is bound to a request with deadline %v, which is missing", id.Deadline().Time())
 		}
-		paddingFlag, err := readValue(d.db, encodeOrderKey(id, suffixPadding))
+		paddingFlag, err := d.readLatestValue(encodeOrderKey(id, suffixPadding))
 		if err != nil {
 			return nil, err
 		}

@@ -41,6 +41,10 @@ const (
 	cacheBytes    = 512 << 20
 	memTableBytes = 64 << 20
 	fileBytes     = 64 << 20
+	// frozenCacheDivisor gives a frozen generation this fraction of the cache's size.
+	frozenCacheDivisor = 8
+	// maxLevel0Depth stops writes so late that a database with a damaged table opens, and can be frozen.
+	maxLevel0Depth = 1000
 	// minSyncInterval lets a sync cover more writes on a fast disk.
 	minSyncInterval = time.Millisecond
 	// keyLockCount is far above the number of writes that wait for one sync.
@@ -71,47 +75,47 @@ type Command struct {
 }
 
 type database struct {
-	db        *pebble.DB
-	committer committer
-	// usage is held for reading by each command, because Pebble panics once it is closed.
-	usage      sync.RWMutex
+	directory string
+	options   *pebble.Options
+	monitor   *monitor
+	// usage is held for reading by each command, because Pebble panics once it is closed. It guards the next four fields.
+	usage sync.RWMutex
+	// db is the generation that takes the writes. frozen has the earlier ones, the latest first.
+	db              *pebble.DB
+	committer       *committer
+	generationIndex int
+	frozen          []generation
+
 	isClosed   atomic.Bool
+	closing    chan struct{}
 	keyLocks   [keyLockCount]keyLock
 	orderLocks [keyLockCount]sync.Mutex
 }
 
 // openDatabase may block for as long as background writes fail, as on a full disk. It passes their errors to reportError.
-func openDatabase(fileSystem vfs.FS, directory string, reportError func(error)) (_ *database, err error) {
-	d, options := &database{}, newOptions(fileSystem, reportError)
-	d.committer.lastNumber, err = verifyDatabase(directory, options)
-	if err != nil {
-		return nil, err
+func openDatabase(fileSystem vfs.FS, directory string, reportError func(error)) (*database, error) {
+	d := &database{directory: directory, monitor: newMonitor(reportError), closing: make(chan struct{})}
+	d.options = newOptions(fileSystem, d.monitor)
+	err := d.openFrozenGenerations()
+	if err == nil {
+		d.db, d.committer, err = d.openWritableGeneration(d.generationIndex)
 	}
-	d.committer.marker, err = replaceMarker(fileSystem, directory, d.committer.lastNumber)
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, d.closeFrozenGenerations())
 	}
-	d.db, err = pebble.Open(directory, options)
-	if err != nil {
-		return nil, errors.Join(err, d.committer.marker.Close())
-	}
-	// Tables of the store's first release have no commit numbers. A manifest that loses them also loses this later one.
-	err = errors.Join(d.committer.commitEntries(d.db, nil), d.db.Flush())
-	if err != nil {
-		return nil, errors.Join(err, d.Close())
-	}
+	go d.freezeDamagedGenerations()
 	return d, nil
 }
 
-func newOptions(fileSystem vfs.FS, reportError func(error)) *pebble.Options {
-	logger := &errorLogger{Logger: pebble.DefaultLogger}
+func newOptions(fileSystem vfs.FS, monitor *monitor) *pebble.Options {
 	options := &pebble.Options{
-		FS: fileSystem, Logger: logger, Merger: commitSummaryMerger,
+		FS: retryDelayFS{fileSystem, monitor}, Logger: monitor.logger, Merger: commitSummaryMerger,
 		FormatMajorVersion: pebble.FormatTableFormatV6, // It adds a checksum to the footer of a table.
 		CacheSize:          cacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: 4, LBaseMaxBytes: 4 * memTableBytes,
+		L0StopWritesThreshold:      maxLevel0Depth,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 		WALMinSyncInterval:         func() time.Duration { return minSyncInterval },
-		EventListener:              newEventListener(logger, reportError),
+		EventListener:              monitor.newEventListener(),
 	}
 	// A file of orders usually keeps the size that its first compaction gave it, and start time and memory grow with the file count.
 	options.Experimental.SpanPolicyFunc = separateOrdersFromKeys
@@ -134,13 +138,23 @@ func separateOrdersFromKeys(startKey []byte) (_ pebble.SpanPolicy, endKey []byte
 }
 
 func (d *database) Close() error {
-	d.isClosed.Store(true)
+	if !d.isClosed.Swap(true) {
+		close(d.closing)
+	}
 	d.usage.Lock()
 	defer d.usage.Unlock()
-	return errors.Join(d.db.Close(), d.committer.marker.Close())
+	return errors.Join(d.db.Close(), d.committer.marker.Close(), d.closeFrozenGenerations())
 }
 
 func (d *database) executeCommand(ctx context.Context, command *Command) ([]Record, error) {
+	records, err := d.executeInGenerations(ctx, command)
+	if err == nil && command.Kind == commandDeleteBefore {
+		err = d.deleteFrozenBefore(command.Cutoff)
+	}
+	return records, err
+}
+
+func (d *database) executeInGenerations(ctx context.Context, command *Command) ([]Record, error) {
 	d.usage.RLock()
 	defer d.usage.RUnlock()
 	if d.isClosed.Load() {
@@ -180,6 +194,11 @@ func encodeOrderKey(id receipt.OrderID, suffix byte) []byte {
 	return append(append(append(make([]byte, 0, len(id)+2), prefixOrder), id[:]...), suffix)
 }
 
+// encodeOrderBound returns the least key of the orders whose deadlines do not precede cutoff.
+func encodeOrderBound(cutoff receipt.Timestamp) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefixOrder}, uint64(max(cutoff, 0)))
+}
+
 // readValue returns nil for a missing key.
 func readValue(db *pebble.DB, key []byte) ([]byte, error) {
 	value, closer, err := db.Get(key)
@@ -194,11 +213,11 @@ func readValue(db *pebble.DB, key []byte) ([]byte, error) {
 }
 
 func (d *database) readOrder(id receipt.OrderID) (Record, error) {
-	request, err := readValue(d.db, encodeOrderKey(id, suffixRequest))
+	request, err := d.readLatestValue(encodeOrderKey(id, suffixRequest))
 	if request == nil {
 		return Record{}, err
 	}
-	outcome, err := readValue(d.db, encodeOrderKey(id, suffixOutcome))
+	outcome, err := d.readLatestValue(encodeOrderKey(id, suffixOutcome))
 	return Record{OrderID: id, Request: request, Outcome: outcome}, err
 }
 
@@ -222,7 +241,7 @@ func (d *database) deleteBefore(ctx context.Context, cutoff receipt.Timestamp) e
 	if err != nil {
 		return err
 	}
-	err = d.db.DeleteRange([]byte{prefixOrder}, binary.BigEndian.AppendUint64([]byte{prefixOrder}, uint64(max(cutoff, 0))), pebble.Sync)
+	err = d.db.DeleteRange([]byte{prefixOrder}, encodeOrderBound(cutoff), pebble.Sync)
 	if err != nil {
 		return err
 	}

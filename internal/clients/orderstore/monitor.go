@@ -1,12 +1,17 @@
 package orderstore
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -40,17 +45,59 @@ func (l *errorLogger) Fatalf(format string, arguments ...any) {
 	l.Logger.Fatalf(format, arguments...)
 }
 
-// newEventListener passes failed background writes to reportError.
-func newEventListener(logger pebble.Logger, reportError func(error)) *pebble.EventListener {
+// monitor receives Pebble's events. They arrive under Pebble's mutex, so it never blocks.
+type monitor struct {
+	logger *errorLogger
+	// reportError gets the failed background writes.
+	reportError func(error)
+	// compactionDamage signals that a compaction has read a damaged table.
+	compactionDamage chan struct{}
+	failedAt         atomic.Pointer[time.Time]
+}
+
+func newMonitor(reportError func(error)) *monitor {
+	return &monitor{logger: &errorLogger{Logger: pebble.DefaultLogger}, reportError: reportError, compactionDamage: make(chan struct{}, 1)}
+}
+
+func (m *monitor) newEventListener() *pebble.EventListener {
 	return &pebble.EventListener{
 		// The default ends the process. The read that has found the damage returns an error.
-		DataCorruption: func(info pebble.DataCorruptionInfo) { logger.Errorf("%v: %s: %v", ErrDamaged, info.Path, info.Details) },
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			m.logger.Errorf("%v: %s: %v", ErrDamaged, info.Path, info.Details)
+		},
 		BackgroundError: func(err error) {
-			logger.Errorf("background error: %v", err)
-			if !pebble.IsCorruptionError(err) {
-				reportError(err)
+			m.logger.Errorf("background error: %v", err)
+			m.failedAt.Store(new(time.Now()))
+			if !isDamage(err) {
+				m.reportError(err)
 			}
-			time.Sleep(backgroundRetryDelay)
+		},
+		CompactionEnd: func(info pebble.CompactionInfo) {
+			if isDamage(info.Err) {
+				select {
+				case m.compactionDamage <- struct{}{}:
+				default:
+				}
+			}
 		},
 	}
+}
+
+// isDamage includes a sector that the disk cannot read.
+func isDamage(err error) bool {
+	pathErr, isPathError := errors.AsType[*fs.PathError](err)
+	return pebble.IsCorruptionError(err) || isPathError && pathErr.Op == "read" && errors.Is(pathErr, syscall.EIO)
+}
+
+// retryDelayFS delays the creation of tables after a background error. Pebble does not hold its mutex then.
+type retryDelayFS struct {
+	vfs.FS
+	monitor *monitor
+}
+
+func (f retryDelayFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if failedAt := f.monitor.failedAt.Load(); failedAt != nil && filepath.Ext(name) == ".sst" {
+		time.Sleep(backgroundRetryDelay - time.Since(*failedAt))
+	}
+	return f.FS.Create(name, category)
 }

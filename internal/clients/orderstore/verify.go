@@ -23,7 +23,7 @@ func verifyDatabase(directory string, options *pebble.Options) (lastNumber uint6
 		return 0, err
 	}
 	summary, err := readCommitSummary(directory, options)
-	expectedCount := max(summary.lastNumber, acknowledgedNumber)
+	expectedCount := max(summary.lastNumber, acknowledgedNumber&^frozenFlag)
 	_, isSystemError := errors.AsType[*fs.PathError](err)
 	switch {
 	case isSystemError && !errors.Is(err, fs.ErrNotExist):
