@@ -85,6 +85,8 @@ type peer struct {
 	nonces        [proof.ReplicaCount]pendingNonce
 	requestedView uint64
 	isRecovering  bool
+	// isLagging is set if its last status was more than a window behind, where it prepares no block.
+	isLagging bool
 	// isDisconnected is set until the next message, or until it has caused a timeout.
 	isDisconnected bool
 	// reachableUntil is on the monotonic clock.

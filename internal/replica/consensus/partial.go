@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/proof"
@@ -53,8 +54,9 @@ func (c *Core) expectsPartialLock(block *Block) bool {
 	hasRecentLock := max(block.Height, c.partialLockHeight)-min(block.Height, c.partialLockHeight) <= maxPartialFailureCount
 	// The monitor would attribute the wait for a slow follower to the leader.
 	hasSlowRounds := c.monitor.slowTime > slowPeriod/2
+	hasLaggingPeer := slices.ContainsFunc(c.peers[:], func(p peer) bool { return p.isLagging })
 	return len(block.Payload) >= c.options.PartialCheckBytes && c.countVotingReplicas() == proof.ReplicaCount &&
-		!hasSlowRounds && (hasRecentLock || block.Height%partialRetryInterval == 0)
+		!hasSlowRounds && !hasLaggingPeer && (hasRecentLock || block.Height%partialRetryInterval == 0)
 }
 
 // advancePartialCheck takes a follower's next step towards the partial prepare of s.

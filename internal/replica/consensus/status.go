@@ -35,6 +35,7 @@ func (c *Core) broadcastStatus() {
 func (c *Core) handleStatus(from uint8, status *Status) {
 	sender := &c.peers[from]
 	sender.requestedView, sender.isRecovering = max(sender.requestedView, status.RequestedView), status.Recovering
+	sender.isLagging = status.CommittedHeight < c.CommittedHeight()-min(c.CommittedHeight(), MaxWindowBlocks)
 	c.observeCertificate(status.Highest)
 	if !c.hasLaterCertificate() {
 		c.fetch.failed &^= 1 << from
