@@ -53,7 +53,7 @@ func (c *Core) recordStartAnswer(from uint8, status *Status) {
 // peers. Two are enough before the first certificate, unless State.NeedsAllPeers is set.
 func (c *Core) maybeJoin() {
 	join := &c.start.join
-	if !c.state.Unused || c.hasLaterCertificate() || join.intactPeersWithoutRecord.Len() < proof.QuorumSize-1 {
+	if !c.state.Unused || c.isBehind() || join.intactPeersWithoutRecord.Len() < proof.QuorumSize-1 {
 		return
 	}
 	if c.needsAllPeersToJoin() && join.peersWithoutRecord.Len() < proof.ReplicaCount-1 {
