@@ -100,5 +100,9 @@ func selectStatus(result any) int {
 func writeJSON(response http.ResponseWriter, status int, value any) {
 	response.Header().Set("Content-Type", "application/json")
 	response.WriteHeader(status)
+	if outcome, isBatch := value.(display.BatchOutcome); isBatch {
+		writeBatchOutcome(response, outcome)
+		return
+	}
 	_ = json.NewEncoder(response).Encode(value) // It fails only if the client has disconnected.
 }

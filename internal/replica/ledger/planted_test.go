@@ -154,7 +154,7 @@ func TestPlantedTermsBugs(t *testing.T) {
 		{"issuer_trusts_controller", "terms_dishonest_controller", failure, "issuer/step.go", "s.isDeclined = !isAllowed ||", "s.isDeclined ="},
 		{"issuer_accepts_any_separation", "terms_separation", failure, "issuer/parking.go", "return s.awaitedKey != nil &&", "return false &&"},
 		{"parked_separation_stays", "terms_separation", failure, "issuer/parking.go", "r.wakeSteps(receipt.Digest(key))", "_ = key"},
-		{"reclaim_drops_terms", "terms_separation", failure, "../../common/reclaim/replacement.go", " Terms: stranded.Terms,", ""},
+		{"reclaim_drops_terms", "terms_separation", unsound, "../../common/reclaim/replacement.go", " Terms: stranded.Terms,", ""},
 	})
 }
 

@@ -42,6 +42,8 @@ type stateShare struct {
 	owner receipt.PublicKey
 	kind  string
 	terms receipt.Terms
+	// origin is the start of the state's digest. A transfer and a restoration of one input have the same version.
+	origin receipt.Origin
 }
 
 // NewChecker returns a Checker that knows of no receipt.
@@ -81,10 +83,11 @@ func (c *Checker) RecordSignedOrder(orderID receipt.OrderID, order *receipt.Orde
 }
 
 func (c *Checker) recordState(state *receipt.State, genuineIssuers label.Set) {
-	c.genuineIssuers[state.Digest()] = genuineIssuers
+	digest := state.Digest()
+	c.genuineIssuers[digest] = genuineIssuers
 	for _, share := range state.Backing {
 		if genuineIssuers.Contains(share.Issuer) {
-			c.genuineShares[stateShare{message.ReceiptVersion{ID: state.ID, Version: state.Version}, share, state.Owner, state.Kind, state.Terms.GetValue()}] = true
+			c.genuineShares[stateShare{message.ReceiptVersion{ID: state.ID, Version: state.Version}, share, state.Owner, state.Kind, state.Terms.GetValue(), receipt.Origin(digest[:])}] = true
 		}
 	}
 }
@@ -93,7 +96,7 @@ func (c *Checker) recordState(state *receipt.State, genuineIssuers label.Set) {
 func (c *Checker) RecordReclaim(event *message.Event) {
 	for index, input := range event.Inputs {
 		state := &event.Receipts[index].State
-		if len(state.Backing) == 1 && c.genuineShares[stateShare{input.ReceiptVersion, state.Backing[0], state.Owner, state.Kind, state.Terms.GetValue()}] {
+		if len(state.Backing) == 1 && c.genuineShares[stateShare{input.ReceiptVersion, state.Backing[0], state.Owner, state.Kind, state.Terms.GetValue(), state.Origin}] {
 			c.recordState(state, state.Backing.Issuers())
 		}
 	}
