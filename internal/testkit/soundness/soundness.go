@@ -87,7 +87,10 @@ func (c *Checker) recordState(state *receipt.State, genuineIssuers label.Set) {
 	c.genuineIssuers[digest] = genuineIssuers
 	for _, share := range state.Backing {
 		if genuineIssuers.Contains(share.Issuer) {
-			c.genuineShares[stateShare{message.ReceiptVersion{ID: state.ID, Version: state.Version}, share, state.Owner, state.Kind, state.Terms.GetValue(), receipt.Origin(digest[:])}] = true
+			// The registry has only the issuer's own share of a merge that it has recovered.
+			for _, stranded := range []receipt.Digest{digest, new(state.SelectShare(share.Issuer)).Digest()} {
+				c.genuineShares[stateShare{message.ReceiptVersion{ID: state.ID, Version: state.Version}, share, state.Owner, state.Kind, state.Terms.GetValue(), receipt.Origin(stranded[:])}] = true
+			}
 		}
 	}
 }
