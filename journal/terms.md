@@ -39,6 +39,8 @@ The first 20,000 seeds with terms had two kinds of failure. Neither let a receip
 - An issuer sent both `ConfirmExport` and `Decline` if a dishonest source's `Export` had an invalid input of another issuer. It now declines only for its own inputs.
 - The checker expected no output from an order with an unauthorized input. But a dishonest destination or issuer can half-apply an order, so an honest issuer can register its own, authorized inputs. The checker now judges each input.
 
+After these changes, 30,000 seeds of `ledgersim` and 600 of the simulator passed with terms.
+
 A planted reclaim that dropped the lock passed the check in one script, because a lock and a restoration of the same input have the same ID and version. The check now compares the digest.
 
 ## Cost

@@ -96,7 +96,7 @@ func (c *termChange) bindOrders(ctx context.Context) error {
 			if err != nil {
 				return nil, err
 			}
-			c.unbound, isAlone = batch.Requests, batch.ExpectsRefusal
+			c.unbound, isAlone = batch.Requests, batch.ExpectsRefusal || len(batch.Spent) > 0
 		}
 		return c.unbound[0], nil
 	}

@@ -189,6 +189,10 @@ test("one receipt that cannot be locked leaves all others unlocked, also in a re
   const refused = await callApi("lock", lock);
   assert.match(refused.reason, /^locked: .*no order was sent for 1 other/);
   assert.deepEqual(await callApi("lock", lock), refused);
+  const redeemed = await issueCopper(2, seller);
+  await callApi("redeem", { body: { receipt: redeemed } });
+  const { reason, orders } = await callApi("lock", { body: { ...lock.body, receipts: [ids[0], redeemed] }, status: 409 });
+  assert.deepEqual([reason.split(":")[0], orders.length, orders[0].receipt_ids], ["input_not_active", 1, [redeemed]]);
   assert.equal((await callApi("getReceipt", { parameters: { id: ids[0] } })).lock, undefined);
 });
 
