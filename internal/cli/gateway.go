@@ -118,7 +118,7 @@ func serveGateway(ctx context.Context, listener net.Listener, handler http.Handl
 	server := &http.Server{
 		Handler: handler, ReadHeaderTimeout: gatewayHeaderTimeout, ReadTimeout: gatewayRequestTimeout, IdleTimeout: gatewayIdleTimeout,
 		BaseContext: func(net.Listener) context.Context { return ctx },
-		ConnState:   connlimit.NewPool(maxIdleGatewayConnections).TrackIdleHTTPState,
+		ConnState:   connlimit.NewAPIPool(maxIdleGatewayConnections).TrackIdleHTTPState,
 	}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()

@@ -9,14 +9,22 @@ import (
 	"net/http"
 	"sync"
 	"syscall"
+	"time"
 )
 
-// descriptorLimitDivisor gives one Pool at most an eighth of the process's file descriptors.
-const descriptorLimitDivisor = 8
+const (
+	// A Pool gets at most an eighth of the process's file descriptors, and that of an HTTP API half.
+	descriptorLimitDivisor, apiDescriptorLimitDivisor = 8, 2
+	// apiGracePeriod is the time that a client of an HTTP API has to start a request before its connection can be evicted.
+	apiGracePeriod   = time.Second
+	fullPollInterval = 5 * time.Millisecond
+)
 
 // Pool holds unauthenticated connections. It is safe for concurrent use.
 type Pool struct {
 	capacity int
+	// gracePeriod is the age below which Add does not evict a connection, but waits.
+	gracePeriod time.Duration
 
 	mutex      sync.Mutex
 	members    list.List // of *member, oldest first
@@ -28,32 +36,62 @@ type member struct {
 	connection net.Conn
 	host       string
 	isActive   bool
+	addedAt    time.Time
+}
+
+// LimitByDescriptors returns maxCount, or 1/divisor of the process's file descriptors if that is less.
+func LimitByDescriptors(maxCount int, divisor uint64) int {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
+		return maxCount
+	}
+	return int(min(uint64(maxCount), max(limit.Cur/divisor, 1)))
 }
 
 // NewPool returns a Pool for maxCount connections, or fewer if the process has few file descriptors.
 func NewPool(maxCount int) *Pool {
-	var limit syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err == nil {
-		maxCount = int(min(uint64(maxCount), max(limit.Cur/descriptorLimitDivisor, 1)))
-	}
-	return &Pool{capacity: maxCount, elements: map[net.Conn]*list.Element{}, hostCounts: map[string]int{}}
+	return &Pool{capacity: LimitByDescriptors(maxCount, descriptorLimitDivisor), elements: map[net.Conn]*list.Element{}, hostCounts: map[string]int{}}
+}
+
+// NewAPIPool is NewPool for TrackIdleHTTPState. A burst of connections waits in the kernel's backlog, because
+// a client cannot tell whether a request on a closed connection has had an effect.
+func NewAPIPool(maxCount int) *Pool {
+	pool := NewPool(maxCount)
+	pool.capacity, pool.gracePeriod = LimitByDescriptors(maxCount, apiDescriptorLimitDivisor), apiGracePeriod
+	return pool
 }
 
 // Add adds a new connection, and closes another one if the Pool is full.
 func (p *Pool) Add(connection net.Conn) {
-	host, _, _ := net.SplitHostPort(connection.RemoteAddr().String()) // Addresses without a port count as one host.
-	var evicted net.Conn
+	for !p.tryMakeRoom() {
+		time.Sleep(fullPollInterval)
+	}
+	p.addMember(connection)
+}
+
+// tryMakeRoom returns false if the connection to evict is in its grace period.
+func (p *Pool) tryMakeRoom() bool {
 	p.mutex.Lock()
-	if p.members.Len() == p.capacity {
-		evicted = p.selectEviction()
-		p.removeMember(evicted)
+	if p.members.Len() < p.capacity {
+		p.mutex.Unlock()
+		return true
 	}
-	p.elements[connection] = p.members.PushBack(&member{connection: connection, host: host})
-	p.hostCounts[host]++
+	evicted := p.selectEviction()
+	isDue := time.Since(evicted.addedAt) >= p.gracePeriod
+	if isDue {
+		p.removeMember(evicted.connection)
+		defer evicted.connection.Close() // It fails only if the connection is already closed.
+	}
 	p.mutex.Unlock()
-	if evicted != nil {
-		_ = evicted.Close() // It fails only if the connection is already closed.
-	}
+	return isDue
+}
+
+func (p *Pool) addMember(connection net.Conn) {
+	host, _, _ := net.SplitHostPort(connection.RemoteAddr().String()) // Addresses without a port count as one host.
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.elements[connection] = p.members.PushBack(&member{connection: connection, host: host, addedAt: time.Now()})
+	p.hostCounts[host]++
 }
 
 // SetActive records whether connection is in a TLS handshake or a request.
@@ -88,15 +126,19 @@ func (p *Pool) TrackHTTPState(connection net.Conn, state http.ConnState) {
 // It never closes a connection during a request.
 func (p *Pool) TrackIdleHTTPState(connection net.Conn, state http.ConnState) {
 	p.Remove(connection)
-	if state == http.StateNew || state == http.StateIdle {
+	switch state {
+	case http.StateNew:
 		p.Add(connection)
+	case http.StateIdle: // It takes no further descriptor, so it evicts nothing.
+		p.addMember(connection)
+	default:
 	}
 }
 
 // selectEviction takes the host with the most connections, so that a flood
 // displaces only itself. It returns the oldest of that host's idle connections or of
 // its active ones, whichever are more, so that neither kind displaces the other.
-func (p *Pool) selectEviction() net.Conn {
+func (p *Pool) selectEviction() *member {
 	var busiestHost string
 	maxCount, activeCount := 0, 0
 	for element := p.members.Front(); element != nil; element = element.Next() {
@@ -112,7 +154,7 @@ func (p *Pool) selectEviction() net.Conn {
 	for element := p.members.Front(); ; element = element.Next() {
 		candidate := element.Value.(*member)
 		if candidate.host == busiestHost && candidate.isActive == evictsActive {
-			return candidate.connection
+			return candidate
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"net"
 	"net/http"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 )
@@ -63,6 +65,24 @@ func TestIdleTrackingKeepsRequests(t *testing.T) {
 	if inRequest.isClosed || !idle.isClosed || latest.isClosed {
 		t.Errorf("closed are inRequest=%t, idle=%t, latest=%t, expected only idle", inRequest.isClosed, idle.isClosed, latest.isClosed)
 	}
+}
+
+func TestBurstWaitsInsteadOfClosingNewConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool, connections := NewAPIPool(2), make([]fakeConnection, 20)
+		for index := range connections {
+			pool.TrackIdleHTTPState(&connections[index], http.StateNew)
+			if index > 0 { // The first connection never sends a request.
+				time.AfterFunc(apiGracePeriod/2, func() { pool.TrackIdleHTTPState(&connections[index], http.StateActive) })
+			}
+		}
+		time.Sleep(apiGracePeriod)
+		for index := range connections {
+			if connections[index].isClosed != (index == 0) {
+				t.Errorf("connection %d has closed=%t, expected only the first to be closed", index, connections[index].isClosed)
+			}
+		}
+	})
 }
 
 func TestFloodClosesNoHonestHandshake(t *testing.T) {

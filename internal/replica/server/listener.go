@@ -1,21 +1,27 @@
 package server
 
 import (
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/credentials"
 
+	"github.com/tevora-clearing/tessera/internal/common/connlimit"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 const (
-	// maxConnectionsPerCertificate bounds one client's connections. Further ones are closed.
-	maxConnectionsPerCertificate = 256
+	// maxConnectionsPerCertificate bounds one client's connections. Further ones are closed. It exceeds
+	// the limit of streams, whose error tells the cause.
+	maxConnectionsPerCertificate = 2 * maxStreamsPerCertificate
+	// One client's connections get at most 1/certificateDescriptorDivisor of the file descriptors.
+	certificateDescriptorDivisor = 4
 	// rejectedConnectionLifetime is how long an unauthenticated client has to
 	// open a stream and learn the cause.
 	rejectedConnectionLifetime = 2 * time.Second
@@ -28,8 +34,16 @@ type clientListener struct {
 	connections chan net.Conn
 	closed      chan struct{}
 
-	mutex            sync.Mutex
-	connectionCounts map[receipt.PublicKey]int
+	maxConnectionCount int
+
+	mutex  sync.Mutex
+	usages map[receipt.PublicKey]*certificateUsage
+}
+
+// certificateUsage sums the connections of one certificate.
+type certificateUsage struct {
+	connectionCount int // The listener's mutex guards it.
+	unreadBytes     atomic.Int64
 }
 
 // clientConnection is also the gRPC AuthInfo of its streams.
@@ -38,6 +52,12 @@ type clientConnection struct {
 	client            identity.Client
 	authenticationErr error
 	release           func()
+	upload            uploadMeter
+}
+
+func (c *clientConnection) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	return count, cmp.Or(err, c.upload.addBytes(int64(count)))
 }
 
 func (*clientConnection) AuthType() string { return "tls" }
@@ -50,7 +70,7 @@ func (c *clientConnection) Close() error {
 func newClientListener(s *server, address net.Addr) *clientListener {
 	return &clientListener{
 		server: s, address: address, connections: make(chan net.Conn), closed: make(chan struct{}),
-		connectionCounts: make(map[receipt.PublicKey]int),
+		usages: make(map[receipt.PublicKey]*certificateUsage), maxConnectionCount: connlimit.LimitByDescriptors(maxConnectionsPerCertificate, certificateDescriptorDivisor),
 	}
 }
 
@@ -62,10 +82,13 @@ func (l *clientListener) addConnection(secured *tls.Conn) {
 	released := make(chan struct{})
 	// Forged certificates all have the zero key, and so share one limit.
 	connection.release = sync.OnceFunc(func() {
+		connection.upload.closeMeter()
 		l.addConnectionCount(client.PublicKey, -1)
 		close(released)
 	})
-	if l.addConnectionCount(client.PublicKey, 1) > maxConnectionsPerCertificate {
+	usage, count := l.addConnectionCount(client.PublicKey, 1)
+	connection.upload.usage = usage
+	if count > l.maxConnectionCount {
 		_ = connection.Close()
 		return
 	}
@@ -92,15 +115,16 @@ func (l *clientListener) authenticateClient(secured *tls.Conn) (identity.Client,
 	return identity.VerifyClient(l.server.identity.Keyring.Manifest(), certificates[0], l.server.loop.readWallClock())
 }
 
-func (l *clientListener) addConnectionCount(key receipt.PublicKey, difference int) int {
+func (l *clientListener) addConnectionCount(key receipt.PublicKey, difference int) (_ *certificateUsage, count int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	count := l.connectionCounts[key] + difference
-	l.connectionCounts[key] = count
-	if count == 0 {
-		delete(l.connectionCounts, key)
+	usage := cmp.Or(l.usages[key], new(certificateUsage))
+	usage.connectionCount += difference
+	l.usages[key] = usage
+	if usage.connectionCount == 0 {
+		delete(l.usages, key)
 	}
-	return count
+	return usage, usage.connectionCount
 }
 
 func (l *clientListener) Accept() (net.Conn, error) {

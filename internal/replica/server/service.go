@@ -77,7 +77,7 @@ func (r *replicaService) Exchange(stream service.Replica_ExchangeServer) error {
 		return err
 	}
 	go func() {
-		if err := s.receiveRequests(stream, id, queue); !errors.Is(err, io.EOF) {
+		if err := s.receiveRequests(stream, id, queue, &connection.upload); !errors.Is(err, io.EOF) {
 			queue.end(err)
 		}
 		// A client that has closed its sending side still gets its responses.
@@ -89,7 +89,7 @@ func (r *replicaService) Exchange(stream service.Replica_ExchangeServer) error {
 	return queue.sendAll(stream.Send)
 }
 
-func (s *server) receiveRequests(stream service.Replica_ExchangeServer, id session.ClientID, queue *responseQueue) error {
+func (s *server) receiveRequests(stream service.Replica_ExchangeServer, id session.ClientID, queue *responseQueue, upload *uploadMeter) error {
 	client := session.Client{ID: id, Role: replicaRoles[queue.client.Role], Ledger: queue.client.Ledger, Key: queue.client.PublicKey}
 	var quota sourceQuota
 	for {
@@ -103,7 +103,9 @@ func (s *server) receiveRequests(stream service.Replica_ExchangeServer, id sessi
 		if err := queue.client.CheckValidity(s.identity.Keyring.Manifest(), s.loop.readWallClock()); err != nil {
 			return newAuthenticationError(err)
 		}
-		s.loop.submitFrom(&quota, batch.SizeVT(), func(now clock.Reading) { s.machine.HandleClientRequests(now, client, batch) })
+		sizeBytes := batch.SizeVT()
+		s.loop.submitFrom(&quota, sizeBytes, func(now clock.Reading) { s.machine.HandleClientRequests(now, client, batch) })
+		upload.removeMessage(sizeBytes)
 	}
 }
 

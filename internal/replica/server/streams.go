@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	maxStreams               = 4096
-	maxStreamsPerCertificate = 64
+	maxStreams = 4096
+	// maxStreamsPerCertificate is generous, because processes that each hold a part of a quorum would wait for each other.
+	maxStreamsPerCertificate = 1024
 	// batchOverheadBytes is the memory of a response batch beyond its encoding.
 	batchOverheadBytes = 512
 	// pauseResponseBytes of unsent responses stop the reading of a stream's requests.
@@ -43,7 +44,7 @@ func (t *streamTable) addStream(client *identity.Client) (session.ClientID, *res
 		}
 	}
 	if len(t.queues) >= maxStreams || ownCount >= maxStreamsPerCertificate {
-		return 0, nil, status.Errorf(codes.Unavailable, "%d streams are open (limit %d), %d of them with this certificate (limit %d)",
+		return 0, nil, status.Errorf(codes.Unavailable, "%d streams are open (limit %d), %d of them with this certificate (limit %d); retry later, or run fewer processes",
 			len(t.queues), maxStreams, ownCount, maxStreamsPerCertificate)
 	}
 	if t.queues == nil {

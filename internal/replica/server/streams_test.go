@@ -48,3 +48,31 @@ func TestStreamLimitIsPerCertificate(t *testing.T) {
 		}
 	}
 }
+
+func TestHundredsOfProcessesShareCertificate(t *testing.T) {
+	var table streamTable
+	for index := range 1000 {
+		if _, _, err := table.addStream(&identity.Client{}); err != nil {
+			t.Fatalf("stream %d: %v", index, err)
+		}
+	}
+}
+
+func TestUnreadRequestsOfCertificateAreBounded(t *testing.T) {
+	usage := new(certificateUsage)
+	large, small := uploadMeter{usage: usage}, uploadMeter{usage: usage}
+	for range 2 * maxUnreadRequestBytes / api.MaxRequestBatchBytes {
+		if err := large.addBytes(api.MaxRequestBatchBytes); err != nil {
+			t.Fatal(err)
+		}
+		large.removeMessage(api.MaxRequestBatchBytes)
+	}
+	if largeErr, smallErr := large.addBytes(maxUnreadRequestBytes+1), small.addBytes(maxSmallUploadBytes); largeErr == nil || smallErr != nil {
+		t.Errorf("the errors are %v and %v, expected one for the large upload only", largeErr, smallErr)
+	}
+	large.closeMeter()
+	large.removeMessage(1)
+	if actual := usage.unreadBytes.Load(); actual != maxSmallUploadBytes {
+		t.Errorf("unreadBytes is %d, expected %d", actual, maxSmallUploadBytes)
+	}
+}
