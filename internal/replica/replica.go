@@ -31,6 +31,8 @@ const (
 	sweepInterval = 250 * time.Millisecond
 	// idleSyncDelay is how long the last commit may stay unsynced. Its vote is already durable.
 	idleSyncDelay = time.Second
+	// minPreparedEventBytes is the size of events whose compression is worth a thread's wake-up.
+	minPreparedEventBytes = 256 << 10
 	// blockRequestLifetime is the lifetime of the request that advances the time of an idle ledger.
 	blockRequestLifetime = 10 * time.Second
 	// maxFirstBlockLead is how far past its clients' deadlines a network's only ledger starts its chain to prove their expiry.
@@ -81,6 +83,8 @@ type Replica struct {
 	isInspectionDeferred             bool
 	usedReserveBytes                 int
 	tracedSends                      tracedSends
+	// preparedPoint identifies the last block that maybePrepareCommit has taken.
+	preparedPoint *eventloop.ReadPoint
 	// counters holds those that no component counts.
 	counters Counters
 }
@@ -248,7 +252,19 @@ func (r *Replica) isFirstBlockTimeSuspect() bool {
 	return r.engine.CommittedHeight() == 0 && r.config.Keyring.LedgerCount() == 1 && !r.watches.HasDeadlineAfter(r.loop.WallTime().Add(-maxFirstBlockLead))
 }
 
+// maybePrepareCommit compresses the events of a large block while its votes travel, so that no stage and no commit waits for that.
+func (r *Replica) maybePrepareCommit() {
+	result := r.engine.GetNewestUncommitted()
+	if result == nil || result.ReadPoint == r.preparedPoint || len(result.Events.Encoded) < minPreparedEventBytes {
+		return
+	}
+	r.preparedPoint = result.ReadPoint
+	height, events := result.ReadPoint.Height, result.Events.Encoded
+	r.loop.RunWithoutTables(func() { r.store.PrepareCommit(height, events) }, func() {})
+}
+
 func (r *Replica) advanceStorage() clock.Instant {
+	r.maybePrepareCommit()
 	work := r.store.NextTask()
 	if work != nil {
 		r.loop.RunWithoutTables(work, func() {})

@@ -48,7 +48,6 @@ func New(config Config, host Host, store Store, now clock.Reading) (*Replica, er
 			r.adoptState(result.ChannelOutput)
 			r.snapshotter.HandleCommit()
 		},
-		PrepareCommit:   store.PrepareCommit,
 		MayTakeSnapshot: func(parentTime, time receipt.Timestamp) bool { return r.snapshotter.StartsWindow(parentTime, time) },
 	})
 	r.endpoint = channel.NewEndpoint(channel.Config{

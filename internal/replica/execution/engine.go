@@ -39,8 +39,6 @@ type Config struct {
 	NewExecutor func(*ledger.Ledger, *table.Store) Executor
 	// AfterCommit is called after each commit, including those of a replay.
 	AfterCommit func(*Result)
-	// PrepareCommit, unless nil, gets the encoded events of a large block, beside their hashing.
-	PrepareCommit func(height uint64, events []byte)
 	// MayTakeSnapshot, unless nil, reports whether AfterCommit may capture the tables for a block at time. It must be safe on any thread.
 	MayTakeSnapshot func(parentTime, time receipt.Timestamp) bool
 }

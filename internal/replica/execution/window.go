@@ -55,15 +55,24 @@ func (e *Engine) GetOldestUncommitted() *Result {
 	return e.window.results[0]
 }
 
+// GetNewestUncommitted returns the last block whose execution has ended, or nil if that is committed.
+func (e *Engine) GetNewestUncommitted() *Result {
+	e.window.mutex.Lock()
+	defer e.window.mutex.Unlock()
+	if len(e.window.results) == 0 {
+		return nil
+	}
+	return e.window.results[len(e.window.results)-1]
+}
+
 // HasUncommittedBlock reports whether an execution has ended whose writes may be reverted.
 func (e *Engine) HasUncommittedBlock() bool { return e.GetOldestUncommitted() != nil }
 
 // AwaitsCommit reports whether the last executed block must commit before ExecuteBlock is called again.
 // At the commit of such a block, the tables hold exactly the committed state.
 func (e *Engine) AwaitsCommit() bool {
-	e.window.mutex.Lock()
-	defer e.window.mutex.Unlock()
-	return len(e.window.results) > 0 && e.window.results[len(e.window.results)-1].isBarrier
+	newest := e.GetNewestUncommitted()
+	return newest != nil && newest.isBarrier
 }
 
 // GetReadPoint returns the last block that the tables reflect, committed or not. It needs the tables.

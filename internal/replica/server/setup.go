@@ -109,7 +109,11 @@ func (c Config) buildServingOptions(ctx context.Context, genesis *proof.Manifest
 	isShortOfCPU := sharedmachine.NewShortageDetector()
 	options.IsDiskCongested = func() bool {
 		// On a shared machine, a lack of CPU time also slows syncs.
-		return c.ArchiveDirectory == "" && disk.isCongested(time.Now()) && (!c.SharedMachine || !isShortOfCPU())
+		return c.ArchiveDirectory == "" && disk.isCongested(time.Now()) && (!c.SharedMachine || !isShortOfCPU(sharedmachine.ShortageIdleRatio))
+	}
+	if !c.SharedMachine {
+		// A disk that cannot take the larger log becomes congested or leaves the CPUs idle, which turns compression on again.
+		options.SkipsCompression = func() bool { return isShortOfCPU(sharedmachine.BusyIdleRatio) && !disk.isCongested(time.Now()) }
 	}
 	return options
 }

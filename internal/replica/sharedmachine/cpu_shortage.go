@@ -1,17 +1,27 @@
 package sharedmachine
 
-import "time"
+import (
+	"sync"
+	"time"
+)
 
-// shortageIdleRatio is the idle ratio of CPU time below which slow syncs do not indicate a congested disk.
-// A saturated machine has a fifth of its time idle while it waits for one (journal/write-bandwidth.md).
-const shortageIdleRatio = 0.15
+// A saturated machine has a fifth of its time idle while it waits for a disk (journal/write-bandwidth.md).
+const (
+	// ShortageIdleRatio is the idle ratio of CPU time below which slow syncs do not indicate a congested disk.
+	ShortageIdleRatio = 0.15
+	// BusyIdleRatio is the one below which bursts of parallel work wait for cores.
+	BusyIdleRatio = 0.3
+)
 
-// NewShortageDetector returns a function that reports whether the machine is known to be
-// short of CPU time. One goroutine at a time may call it.
-func NewShortageDetector() func() bool {
+// NewShortageDetector returns a function that reports whether the idle ratio of the machine's
+// CPU time is known to be below maxIdleRatio. It is safe for concurrent use.
+func NewShortageDetector() func(maxIdleRatio float64) bool {
+	var mutex sync.Mutex
 	sampler := idleSampler{readTimes: ReadCPUTimes}
-	return func() bool {
+	return func(maxIdleRatio float64) bool {
+		mutex.Lock()
+		defer mutex.Unlock()
 		idleRatio := sampler.getIdleRatio(time.Now())
-		return idleRatio > 0 && idleRatio < shortageIdleRatio
+		return idleRatio > 0 && idleRatio < maxIdleRatio
 	}
 }

@@ -40,7 +40,7 @@ func (s *Store) AppendLockedBlocks(firstHeight uint64, blocks [][]byte, lock []b
 	}
 	s.reserveBlockBuffers(len(records))
 	for index := range records {
-		stored[index] = compressRecord(records[index], &s.blockBuffers[index])
+		stored[index] = s.compressRecord(records[index], &s.blockBuffers[index])
 	}
 	s.appendRecords(func() {
 		for index := range records {
@@ -64,7 +64,7 @@ func (s *Store) AppendBlock(height uint64, block, lock []byte) {
 	}
 	r := record{kind: recordBlock, height: height, fields: [3][]byte{block}}
 	if s.prepareAppendBesideSync(r) == nil {
-		stored := compressRecord(r, &s.commitBuffer)
+		stored := s.compressRecord(r, &s.commitBuffer)
 		s.appendRecords(func() { s.appendBlockRecord(r, stored) })
 	}
 }

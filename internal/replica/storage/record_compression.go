@@ -14,6 +14,8 @@ const (
 	compressedFlag = 0x80
 	// minCompressedBytes exempts the fields that would rarely save a page.
 	minCompressedBytes = 1024
+	// minSkippedBytes limits Options.SkipsCompression to the fields of a busy ledger.
+	minSkippedBytes = 128 << 10
 )
 
 // getBulkField returns the block of a block record, and the events of a commit record.
@@ -25,9 +27,9 @@ func (r *record) getBulkField() *[]byte {
 }
 
 // compressRecord returns r in the form to append, which may alias buffer.
-func compressRecord(r record, buffer *[]byte) record {
+func (s *Store) compressRecord(r record, buffer *[]byte) record {
 	field := r.getBulkField()
-	if len(*field) < minCompressedBytes {
+	if len(*field) < minCompressedBytes || len(*field) >= minSkippedBytes && s.options.SkipsCompression != nil && s.options.SkipsCompression() {
 		return r
 	}
 	*buffer = codec.Resize(*buffer, s2.MaxEncodedLen(len(*field)))
@@ -50,7 +52,7 @@ func (s *Store) PrepareCommit(height uint64, events []byte) {
 	if isReplayed := height <= s.CommittedHeight(); isReplayed || len(events) < minCompressedBytes {
 		return
 	}
-	stored := compressRecord(record{kind: recordCommit, fields: [3][]byte{nil, events}}, new([]byte))
+	stored := s.compressRecord(record{kind: recordCommit, fields: [3][]byte{nil, events}}, new([]byte))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.preparedEvents[height] = preparedEvents{events, stored}
@@ -63,7 +65,7 @@ func (s *Store) compressCommit(r record) record {
 	maps.DeleteFunc(s.preparedEvents, func(height uint64, _ preparedEvents) bool { return height <= r.height })
 	s.mutex.Unlock()
 	if len(prepared.events) != len(*events) || unsafe.SliceData(prepared.events) != unsafe.SliceData(*events) {
-		return compressRecord(r, &s.commitBuffer)
+		return s.compressRecord(r, &s.commitBuffer)
 	}
 	*events, r.isCompressed = *prepared.stored.getBulkField(), prepared.stored.isCompressed
 	return r

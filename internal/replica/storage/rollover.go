@@ -77,7 +77,7 @@ func (s *Store) startSegment(firstHeight uint64, blocks []record, entries ...sto
 	appendEntries(created, output, entries)
 	s.reserveBlockBuffers(1)
 	for _, block := range blocks {
-		location := appendRecord(output, created.salt, compressRecord(block, &s.blockBuffers[0]))
+		location := appendRecord(output, created.salt, s.compressRecord(block, &s.blockBuffers[0]))
 		uncommitted.addBlock(blockRecord{block.height, location, block}, len(block.fields[1]) > 0)
 	}
 	if err := publishSegment(s.directory, created, output); err != nil {

@@ -200,3 +200,25 @@ func TestPreparedEventsApplyOnlyToTheirOwnCommit(t *testing.T) {
 		}
 	}
 }
+
+func TestLogMixesCompressedAndUncompressedRecords(t *testing.T) {
+	const fieldBytes = 200_000
+	directory, skipsCompression, field := memfs.New(1), false, make([]byte, fieldBytes)
+	store := createStore(t, directory, storage.Options{SkipsCompression: func() bool { return skipsCompression }})
+	for index := range 2 {
+		skipsCompression = index > 0
+		previousBytes := store.ArchiveBytes()
+		store.AppendLockedBlocks(uint64(index+1), [][]byte{field}, []byte("lock"))
+		store.AppendCommit(uint64(index+1), 1, []byte("header"), field, nil)
+		if addedBytes := store.ArchiveBytes() - previousBytes; (addedBytes > 2*fieldBytes) != skipsCompression {
+			t.Errorf("two fields of %d bytes take %d with skipsCompression %t", fieldBytes, addedBytes, skipsCompression)
+		}
+	}
+	requireNoError(t, store.Close())
+	store = openStore(t, directory, storage.Options{})
+	for height := uint64(1); height <= 2; height++ {
+		if entry, err := store.ReadEntry(height); err != nil || !bytes.Equal(entry.Block, field) || !bytes.Equal(entry.Events, field) {
+			t.Errorf("height %d has other contents than the appended ones, and error %v", height, err)
+		}
+	}
+}
