@@ -5,6 +5,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"math"
 	"runtime"
 	"runtime/pprof"
 	"slices"
@@ -66,25 +67,27 @@ func classifyMessage(b *testing.B, encoded []byte) string {
 	return fmt.Sprintf("%v-%v", parsed.Kind, parsed.Order.Items[0].Type)
 }
 
-// BenchmarkWorkload measures the CPU time of execution per transfer, on one replica
+// BenchmarkWorkload measures the CPU time of serial execution per transfer, on one replica
 // of each ledger and on the busiest one alone. Each block starts with cold private
 // caches. In a CPU profile, the measured samples have a label such as ledger=L0.
 // The figures of a basket count it as one transfer, and those of a merge include one.
 // Those of a cycle are for a merge, its three transfers and its split.
-func BenchmarkWorkload(b *testing.B) {
-	b.Run("standard", func(b *testing.B) { runWorkloadBenchmark(b, standardMix, *benchmarkRoundSize) })
-	b.Run("transfers", func(b *testing.B) { runWorkloadBenchmark(b, workloadMix{transferItemCount: 1}, *benchmarkRoundSize) })
+func BenchmarkWorkload(b *testing.B) { runForEachMix(b, runWorkloadBenchmark) }
+
+func runForEachMix(b *testing.B, runBenchmark func(b *testing.B, mix workloadMix, roundSize int)) {
+	b.Run("standard", func(b *testing.B) { runBenchmark(b, standardMix, *benchmarkRoundSize) })
+	b.Run("transfers", func(b *testing.B) { runBenchmark(b, workloadMix{transferItemCount: 1}, *benchmarkRoundSize) })
 	for _, itemCount := range []int{10, 100, 500} {
 		mix := workloadMix{transferItemCount: itemCount}
-		b.Run(fmt.Sprint("baskets_of_", itemCount), func(b *testing.B) { runWorkloadBenchmark(b, mix, *benchmarkRoundSize/itemCount) })
+		b.Run(fmt.Sprint("baskets_of_", itemCount), func(b *testing.B) { runBenchmark(b, mix, *benchmarkRoundSize/itemCount) })
 	}
 	for _, inputCount := range []int{10, 20, 40} {
 		mix := workloadMix{transferItemCount: 1, mergePeriod: 1, mergeInputCount: inputCount}
-		b.Run(fmt.Sprint("merges_of_", inputCount), func(b *testing.B) { runWorkloadBenchmark(b, mix, *benchmarkRoundSize/5/inputCount) })
+		b.Run(fmt.Sprint("merges_of_", inputCount), func(b *testing.B) { runBenchmark(b, mix, *benchmarkRoundSize/5/inputCount) })
 	}
 	for _, inputCount := range []int{2, 5, 10, 16} {
 		mix := workloadMix{mergePeriod: 1, mergeInputCount: inputCount, hasStandardCycle: true}
-		b.Run(fmt.Sprint("cycles_of_", inputCount), func(b *testing.B) { runWorkloadBenchmark(b, mix, *benchmarkRoundSize/standardMix.mergePeriod) })
+		b.Run(fmt.Sprint("cycles_of_", inputCount), func(b *testing.B) { runBenchmark(b, mix, *benchmarkRoundSize/standardMix.mergePeriod) })
 	}
 }
 
@@ -101,7 +104,9 @@ func runWorkloadBenchmark(b *testing.B, mix workloadMix, roundSize int) {
 	var output bufferedOutput
 	var totalTime, busiestTime, prepareTime time.Duration
 	var evictionBuffer []byte
-	comparison := newThreadComparison(b)
+	for _, target := range w.nodes {
+		target.SetMinParallelInputs(math.MaxInt)
+	}
 	w.runBlock = func(id label.LedgerID, execute func(ledger.Output) [32]byte) {
 		output = bufferedOutput{output.data[:0], output.messages[:0], output.indexKeys[:0]}
 		for offset := 0; offset < len(evictionBuffer); offset += 64 {
@@ -112,7 +117,7 @@ func runWorkloadBenchmark(b *testing.B, mix workloadMix, roundSize int) {
 			labels = pprof.Labels("ledger", fmt.Sprint("L", id))
 		}
 		start := readThreadTime(b)
-		pprof.Do(b.Context(), labels, func(context.Context) { comparison.measureBlock(w, id, func() { execute(&output) }) })
+		pprof.Do(b.Context(), labels, func(context.Context) { execute(&output) })
 		elapsed := readThreadTime(b) - start
 		totalTime += elapsed
 		if id == 0 {
@@ -139,12 +144,10 @@ func runWorkloadBenchmark(b *testing.B, mix workloadMix, roundSize int) {
 	totalTime, busiestTime, prepareTime, evictionBuffer = 0, 0, 0, make([]byte, evictionBytes)
 	outputBytes, messageCount, indexKeyCount, w.requestBytes = 0, 0, 0, 0
 	clear(bytesByKind)
-	clear(comparison.totals)
 	for b.Loop() {
 		w.runRound(roundSize)
 	}
 	b.ReportMetric(0, "ns/op")
-	comparison.reportMetrics()
 	b.ReportMetric(float64(totalTime)/float64(b.N*roundSize), "ns/transfer")
 	b.ReportMetric(float64(busiestTime)/float64(b.N*roundSize), "busiest-ns/transfer")
 	b.ReportMetric(float64(prepareTime)/float64(b.N*roundSize), "prepare-ns/transfer")

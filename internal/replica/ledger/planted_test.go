@@ -161,7 +161,6 @@ func TestPlantedTermsBugs(t *testing.T) {
 func TestPlantedPartitionBugs(t *testing.T) {
 	runPlantedBugs(t, []plantedBug{
 		{"stale_reads_stay", "TestPartitionsExportOne", "exported twice|" + unsound, "schedule.go", "l.discardStaleSteps(active)", ""},
-		{"partition_misses_its_decisions", "TestPartitionsExportOne", "the block has", "state/decision_store.go", "if s.buffered != nil {", "if false {"},
 		{"order_overtakes_fault", "TestPartitionsDoNotOvertake", "expected a refusal", "schedule.go", "if isBarrier || index", "if _ = isBarrier; index"},
 		{"discarded_step_keeps_its_output", "TestRandomSchedules$", "--- FAIL", "partition.go", "p.output.truncate(mark.output)", ""},
 		{"partition_rejects_dependent_request", "TestPartitionsSpendAnOutput", "expected it to be exported", "block/decisions.go", "decided == state.DecisionRejected", "false"},

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -45,8 +46,8 @@ type workload struct {
 	inboxes    [][][][]byte // by receiver and sender
 	// requestBytes is the total size of the executed requests.
 	requestBytes int
-	// inputCount is the number of messages and requests of the current block.
-	inputCount int
+	// recordBlock, unless nil, gets each block before its preparation.
+	recordBlock func(id label.LedgerID, block workloadBlock)
 	// prepareBlock runs the stateless stage of a block.
 	prepareBlock func(prepare func())
 	// runBlock executes a block, and passes its messages to receiveMessage.
@@ -249,9 +250,7 @@ func (w *workload) runRound(transferCount int) {
 func (w *workload) executeInputs(id label.LedgerID) {
 	target := w.nodes[id]
 	var batches []ledger.PreparedBatch
-	w.inputCount = len(w.requests[id])
 	for sender, encoded := range w.inboxes[id] {
-		w.inputCount += len(encoded)
 		if len(encoded) > 0 {
 			batches = append(batches, ledger.PreparedBatch{
 				Sender: label.LedgerID(sender), SendTime: w.now, SenderHeight: w.nodes[sender].height, Encoded: packInputs(encoded),
@@ -263,16 +262,20 @@ func (w *workload) executeInputs(id label.LedgerID) {
 	for _, encoded := range encodedRequests {
 		w.requestBytes += len(encoded)
 	}
+	target.height++
+	context := ledger.BlockContext{Height: target.height, Time: w.now, RulesVersion: ledger.LatestRulesVersion}
+	if w.recordBlock != nil {
+		w.recordBlock(id, workloadBlock{context, encodedRequests, slices.Clone(batches)})
+	}
 	w.prepareBlock(func() {
 		requests = target.PrepareRequests(encodedRequests, true)
 		target.PrepareBatches(batches)
 	})
 	w.requests[id] = nil
 	clear(w.inboxes[id])
-	target.height++
 	w.runBlock(id, func(output ledger.Output) [32]byte {
 		target.store.Begin()
-		target.ExecuteBlock(ledger.BlockContext{Height: target.height, Time: w.now, RulesVersion: ledger.LatestRulesVersion}, requests, batches, output)
+		target.ExecuteBlock(context, requests, batches, output)
 		digest, err := target.store.WriteDigest()
 		w.requireNoError(err)
 		w.requireNoError(target.store.Commit())
