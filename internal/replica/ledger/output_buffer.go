@@ -33,7 +33,7 @@ func (b *outputBuffer) AddIndexKey(key uint64) { b.indexKeys = append(b.indexKey
 
 func (b *outputBuffer) addEntry(entry outputEntry, encoded []byte) {
 	b.entries, b.data = append(b.entries, entry), append(b.data, encoded...)
-	table.PrefetchSpare(b.data)
+	table.PrefetchSpareBytes(b.data, len(encoded))
 }
 
 func (b *outputBuffer) getMark() outputMark {

@@ -127,6 +127,13 @@ func PrefetchSpare[T any](values []T) {
 	}
 }
 
+// PrefetchSpareBytes is PrefetchSpare after an append of appendedSize bytes, which can be several cache lines.
+func PrefetchSpareBytes(buffer []byte, appendedSize int) {
+	if spare := buffer[len(buffer):cap(buffer)]; len(spare) > spareDistance+appendedSize {
+		PrefetchBytes(spare[spareDistance:][:appendedSize])
+	}
+}
+
 // PrefetchValue starts to load value into the processor's cache.
 func PrefetchValue[T any](value *T) { prefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
 

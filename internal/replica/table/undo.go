@@ -64,7 +64,7 @@ func (u *undoLog) saveChange(t *Table, kind changeKind, entry indexEntry, oldRec
 	PrefetchSpare(u.changes)
 	if len(oldRecord) > 0 {
 		u.data = append(u.data, oldRecord...)
-		PrefetchSpare(u.data)
+		PrefetchSpareBytes(u.data, len(oldRecord))
 	}
 }
 

@@ -1,9 +1,13 @@
 package table
 
+import (
+	"slices"
+	"unsafe"
+)
+
 const (
-	minWriteBufferBuckets = 64
-	// bucketsPerWrite makes nearly every bucket empty, so that the processor predicts the lookups of unwritten keys.
-	bucketsPerWrite = 4
+	minWriteBufferBuckets = 256
+	bucketsPerWrite       = 2
 )
 
 type writeKind uint8
@@ -33,10 +37,18 @@ type bufferedWrite struct {
 }
 
 func (b *writeBuffer) reset() {
+	b.writes, b.data, b.buckets = b.writes[:0], b.data[:0], b.buckets[:0]
+}
+
+// growIndex starts small in each run, so that the whole index is in the cache of the thread that uses it.
+func (b *writeBuffer) growIndex() {
+	size := max(minWriteBufferBuckets, 4*len(b.buckets))
+	b.buckets = slices.Grow(b.buckets[:0], size)[:size]
+	prefetchRange(unsafe.Pointer(&b.buckets[0]), uintptr(size)*unsafe.Sizeof(b.buckets[0]))
+	clear(b.buckets)
 	for index := range b.writes {
-		*b.getBucket(b.writes[index].keyHash) = 0
+		b.linkWrite(index)
 	}
-	b.writes, b.data = b.writes[:0], b.data[:0]
 }
 
 func (b *writeBuffer) getBucket(keyHash uint64) *int32 {
@@ -71,15 +83,12 @@ func (b *writeBuffer) findValue(keyHash uint64, key []byte) (value []byte, isWri
 
 func (b *writeBuffer) addWrite(kind writeKind, keyHash uint64, key, value []byte) {
 	if bucketsPerWrite*len(b.writes) >= len(b.buckets) {
-		b.buckets = make([]int32, max(minWriteBufferBuckets, 2*len(b.buckets)))
-		for index := range b.writes {
-			b.linkWrite(index)
-		}
+		b.growIndex()
 	}
 	write := bufferedWrite{keyHash: keyHash, offset: int32(len(b.data)), valueSize: int32(len(value)), kind: kind}
 	b.writes, b.data = append(b.writes, write), append(append(b.data, key...), value...)
 	PrefetchSpare(b.writes)
-	PrefetchSpare(b.data)
+	PrefetchSpareBytes(b.data, len(key)+len(value))
 	b.linkWrite(len(b.writes) - 1)
 	b.partition.journal = append(b.partition.journal, b)
 }
