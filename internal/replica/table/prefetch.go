@@ -31,9 +31,14 @@ func (t *Table) queuePrefetch(key []byte, probes *[]indexEntry) {
 	if t.coldCount > 0 {
 		t.queueColdPrefetch(key)
 	}
-	if t.residentCount > 0 {
-		t.queueProbe(t.hashKey(key), probes)
+	if t.residentCount == 0 {
+		return
 	}
+	keyHash := t.hashKey(key)
+	if t.buffer != nil && len(t.buffer.buckets) > 0 {
+		PrefetchValue(t.buffer.getBucket(keyHash))
+	}
+	t.queueProbe(keyHash, probes)
 }
 
 // queueProbe needs a table with records in memory.
