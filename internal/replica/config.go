@@ -67,10 +67,10 @@ type Options struct {
 	// MaxPendingBytes bounds the memory charged to unanswered client entries and
 	// forwarded requests. Past it, they get a retryable error.
 	MaxPendingBytes int
-	// TombstoneMemoryBytes, ParkedStepMemoryBytes and MinParallelInputs are those of ledger.Config.
+	// TombstoneMemoryBytes, ParkedStepMemoryBytes and MinParallelBytes are those of ledger.Config.
 	TombstoneMemoryBytes  int
 	ParkedStepMemoryBytes int
-	MinParallelInputs     int
+	MinParallelBytes      int
 }
 
 // DefaultOptions returns the production settings.

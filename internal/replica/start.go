@@ -40,7 +40,7 @@ func New(config Config, host Host, store Store, now clock.Reading) (*Replica, er
 		Ledger: ledger.Config{
 			ID: config.ID.Ledger, Genesis: config.Genesis, Keyring: config.Keyring, VerifyAuditor: config.VerifyAuditor,
 			TombstoneMemoryBytes: options.TombstoneMemoryBytes, ParkedStepMemoryBytes: options.ParkedStepMemoryBytes,
-			MinParallelInputs: options.MinParallelInputs,
+			MinParallelBytes: options.MinParallelBytes,
 		},
 		Verifier: config.Verifier, Tables: config.Tables, Channel: options.Channel, NewExecutor: config.NewExecutor,
 		AfterCommit: func(result *execution.Result) {

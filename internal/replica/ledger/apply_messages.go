@@ -71,11 +71,7 @@ func (m *messageList) applyInput(l *Ledger, index int32) {
 		l.drainLocalWork()
 		return
 	}
-	byteCount := 0
-	for _, encoded := range batch.Encoded {
-		byteCount += len(encoded)
-	}
-	l.context.MaybeChargeFaultyBytes(batch.Sender, byteCount)
+	l.context.MaybeChargeFaultyBytes(batch.Sender, batch.sumMessageBytes())
 }
 
 func (l *Ledger) applyMessage(batch *PreparedBatch, index int) {

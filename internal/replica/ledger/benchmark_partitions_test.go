@@ -20,7 +20,7 @@ import (
 var benchmarkRoundCount = flag.Int("rounds", 180, "measured blocks of BenchmarkPartitions")
 
 // benchmarkThreadCounts take turns of blocksPerTurn. 0 is one thread without partitions.
-var benchmarkThreadCounts = []int{0, 8, 4, 2, 1}
+var benchmarkThreadCounts = []int{0, 8, 6, 4, 2, 1}
 
 const blocksPerTurn = 12
 
@@ -82,9 +82,9 @@ func replayWorkloadBlocks(b *testing.B, target *node, blocks []workloadBlock) {
 		position := index - (len(blocks) - *benchmarkRoundCount)
 		threadCount := benchmarkThreadCounts[max(position, 0)/blocksPerTurn%len(benchmarkThreadCounts)]
 		target.ThreadCount, output = threadCount, bufferedOutput{output.data[:0], output.messages[:0], output.indexKeys[:0]}
-		target.SetMinParallelInputs(1)
+		target.SetMinParallelBytes(1)
 		if threadCount == 0 && position >= 0 {
-			target.SetMinParallelInputs(math.MaxInt)
+			target.SetMinParallelBytes(math.MaxInt)
 		}
 		start, startCPU := time.Now(), readClock(b, unix.CLOCK_PROCESS_CPUTIME_ID)
 		target.store.Begin()

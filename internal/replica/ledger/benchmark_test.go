@@ -105,7 +105,7 @@ func runWorkloadBenchmark(b *testing.B, mix workloadMix, roundSize int) {
 	var totalTime, busiestTime, prepareTime time.Duration
 	var evictionBuffer []byte
 	for _, target := range w.nodes {
-		target.SetMinParallelInputs(math.MaxInt)
+		target.SetMinParallelBytes(math.MaxInt)
 	}
 	w.runBlock = func(id label.LedgerID, execute func(ledger.Output) [32]byte) {
 		output = bufferedOutput{output.data[:0], output.messages[:0], output.indexKeys[:0]}

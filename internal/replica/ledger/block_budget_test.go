@@ -1,9 +1,11 @@
 package ledger_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -83,10 +85,27 @@ func TestRequestsPastTheBudgetAreLeftUndecided(t *testing.T) {
 	counts, requests := n.countEvents(), n.nodes[0].PrepareRequests(encoded, true)
 	for range 5 {
 		n.executeBlock(0, requests, nil)
-		requests = requests[len(n.nodes[0].ListExecutedRequests(requests)):]
+		executed := n.nodes[0].ListExecutedRequests(requests)
+		requests = slices.DeleteFunc(slices.Clone(requests), func(request ledger.PreparedRequest) bool {
+			return slices.ContainsFunc(executed, func(other ledger.PreparedRequest) bool { return other.ID == request.ID })
+		})
 	}
 	if counts[message.EventSettled] != orderCount {
 		t.Errorf("event counts are %v, expected %d settlements", counts, orderCount)
+	}
+}
+
+func TestLargeOrdersInPartitionsDoNotStarveAnEarlierRead(t *testing.T) {
+	n := newBudgetedNetwork(t, 1)
+	states := n.issueStates(0, 200)
+	read := &message.Request{Kind: message.RequestRead, ReceiptIDs: []receipt.ID{states[0].ID}}
+	readID, requests := n.addressRequest(0, read), []*message.Request{read}
+	for _, state := range states {
+		requests = append(requests, n.buildOrder(0, []receipt.State{state}, buildLargeSplit(&state, receipt.MaxOutputs)).request)
+	}
+	n.executeRequests(0, requests...)
+	if height := n.nodes[0].FindRequestHeight(readID); height == 0 || n.nodes[0].ParallelInputCount == 0 {
+		t.Errorf("the read has height %d after %d orders in partitions, expected neither to be 0", height, n.nodes[0].ParallelInputCount)
 	}
 }
 

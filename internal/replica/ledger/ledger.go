@@ -41,8 +41,8 @@ type Config struct {
 	ParkedStepMemoryBytes int
 	// PhaseWorkBytes is the budget of each phase of a block. 0 selects the one of the rules, which every replica uses.
 	PhaseWorkBytes int
-	// MinParallelInputs is the weight of successive inputs of orders from which partitions execute them. 0 selects that of the rules.
-	MinParallelInputs int
+	// MinParallelBytes is the size of a block's messages and requests from which partitions execute them. 0 selects that of the rules.
+	MinParallelBytes int
 	// RunParallel calls work for each index below count, possibly concurrently, and waits. No result depends on it. nil uses one thread.
 	RunParallel func(count int, work func(index int))
 }
@@ -85,7 +85,7 @@ type Ledger struct {
 
 // New declares the ledger's tables in store and returns the ledger.
 func New(config Config, store *table.Store, verifier signing.Verifier) *Ledger {
-	config.MinParallelInputs = cmp.Or(config.MinParallelInputs, defaultMinParallelInputs)
+	config.MinParallelBytes = cmp.Or(config.MinParallelBytes, defaultMinParallelBytes)
 	if config.RunParallel == nil {
 		config.RunParallel = runSerially
 	}
@@ -110,6 +110,7 @@ func New(config Config, store *table.Store, verifier signing.Verifier) *Ledger {
 // modified, so they can be executed again after a rollback.
 func (l *Ledger) ExecuteBlock(inputs BlockContext, requests []PreparedRequest, batches []PreparedBatch, output Output) {
 	l.context.BeginBlock(inputs, output)
+	l.usesPartitions = sumInputBytes(requests, batches) >= l.config.MinParallelBytes
 	l.maybeRaiseRulesVersion(inputs.RulesVersion)
 	l.maybeApplyOwnRetirement(requests)
 	messageCount := l.applyBatches(batches)

@@ -180,7 +180,7 @@ func (n *network) replaceNode(id label.LedgerID, memoryBytes, phaseWorkBytes int
 // usePartitions makes the partitions execute even the smallest blocks.
 func (n *network) usePartitions() {
 	for _, target := range n.nodes {
-		target.SetMinParallelInputs(1)
+		target.SetMinParallelBytes(1)
 	}
 }
 

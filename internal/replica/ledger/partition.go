@@ -21,7 +21,9 @@ type partition struct {
 	// discarded has the indexes of the inputs that the serial phase gets back.
 	discarded       []int32
 	discardedOrders map[receipt.OrderID]struct{}
-	_               cpu.CacheLinePad
+	// isExhausted means that a step has exceeded the budget, so that no later one is tried.
+	isExhausted bool
+	_           cpu.CacheLinePad
 }
 
 // stepMark is the extent of a partition's effects between two steps.
@@ -46,7 +48,7 @@ func (l *Ledger) newPartition(index int) *partition {
 func (p *partition) beginRun(parent *block.Context, budgetBytes int) {
 	p.output.truncate(outputMark{})
 	p.context.BeginPartition(parent, &p.output, budgetBytes)
-	p.steps, p.discarded = p.steps[:0], p.discarded[:0]
+	p.steps, p.discarded, p.isExhausted = p.steps[:0], p.discarded[:0], false
 	clear(p.discardedOrders)
 }
 
@@ -55,7 +57,7 @@ func (p *partition) tryInputs(inputs inputList, indexes []int32) {
 		inputs.prefetchInputs(p.Ledger, window)
 		for _, index := range window {
 			orderID, _ := inputs.classifyInput(index)
-			if _, isDiscarded := p.discardedOrders[*orderID]; isDiscarded || !p.tryInput(inputs, index) {
+			if _, isDiscarded := p.discardedOrders[*orderID]; isDiscarded || p.isExhausted || !p.tryInput(inputs, index) {
 				p.discarded, p.discardedOrders[*orderID] = append(p.discarded, index), struct{}{}
 			}
 		}
@@ -72,15 +74,16 @@ func (p *partition) tryInput(inputs inputList, index int32) (isApplied bool) {
 		if cause := recover(); cause != table.ErrOutsidePartition { //nolint:errorlint // The value of the panic is never wrapped.
 			panic(cause)
 		}
+		p.isExhausted = p.context.GetRemainingBudget() <= 0
 		p.revertToMark(&start)
 		p.issuer.DiscardStep()
 		p.destination.DiscardStep()
 		p.view.FinishPrefetches()
 	}()
-	if p.context.GetRemainingBudget() <= 0 {
-		p.context.RequireSerialPhase() // The budget also bounds the partition's buffers.
-	}
 	inputs.applyInput(p.Ledger, index)
+	if p.context.GetRemainingBudget() < 0 {
+		p.context.RequireSerialPhase()
+	}
 	p.issuer.FlushReservation()
 	if !p.view.OwnsKeyRange() {
 		p.steps = append(p.steps, appliedStep{index, start, p.view.GetMark()})

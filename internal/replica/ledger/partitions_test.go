@@ -115,7 +115,8 @@ func TestPartitionsExportOneOfRivalOrders(t *testing.T) {
 	exportCounts, outcomeCount := map[receipt.ID]int{}, len(n.nodes[0].lastEvents)
 	for _, event := range n.nodes[0].lastEvents {
 		for _, exported := range event.Versions {
-			if exportCounts[exported.ID]++; exportCounts[exported.ID] > 1 {
+			exportCounts[exported.ID]++
+			if exportCounts[exported.ID] > 1 {
 				t.Errorf("receipt %v is exported twice", exported.ID)
 			}
 		}

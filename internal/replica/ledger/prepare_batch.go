@@ -170,6 +170,13 @@ func (b *PreparedBatch) getSummary(index int) *messageSummary {
 	return &b.arena.summaries[b.firstIndex+index]
 }
 
+func (b *PreparedBatch) sumMessageBytes() (byteCount int) {
+	for _, encoded := range b.Encoded {
+		byteCount += len(encoded)
+	}
+	return byteCount
+}
+
 // GetOrderID returns the order that the message at index is about, or zero.
 func (b *PreparedBatch) GetOrderID(index int) receipt.OrderID { return b.getSummary(index).orderID }
 

@@ -14,12 +14,19 @@ import (
 // the inputs of other orders. No input overtakes a barrier.
 
 const (
-	// PartitionCount covers one partition for the single transfers of each key range, then as many for all other orders.
-	PartitionCount = 2 * table.KeyRangeCount
-	// defaultMinParallelInputs is the weight of inputs from which partitions save more time than their wake-ups take.
-	defaultMinParallelInputs = 512
+	// PartitionCount covers one partition for the single transfers of each key range, then those of all other orders.
+	// They outnumber the cores, so that the threads end at about the same time however many are free.
+	PartitionCount           = table.KeyRangeCount + largeOrderPartitionCount
+	largeOrderPartitionCount = 8
+	// defaultMinParallelBytes is about 4,000 inputs. Partitions need more CPU time, so they start only
+	// where one thread would be busy for a third of the block interval (journal/partitions.md).
+	defaultMinParallelBytes = 512 << 10
+	// In such a block, the inputs between two barriers need a weight of Config.MinParallelBytes / bytesPerWeight.
+	bytesPerWeight = 2 << 10
 	// largeOrderWeight is that of an input of any order but a single transfer, whose inputs have the weight 1.
 	largeOrderWeight = 4
+	// partitionBudgetPercent leaves a part of the budget to the serial phase, so that later inputs cannot starve its oldest ones.
+	partitionBudgetPercent = 75
 	// prefetchWindow is the number of inputs whose records are prefetched together.
 	prefetchWindow = 64
 )
@@ -37,6 +44,8 @@ type inputList interface {
 type scheduler struct {
 	// partitions are created at their first use.
 	partitions [PartitionCount]*partition
+	// usesPartitions means that the current block is large enough.
+	usesPartitions bool
 	// routes and serialIndexes hold the inputs since the last barrier.
 	routes        [PartitionCount][]int32
 	serialIndexes []int32
@@ -48,7 +57,7 @@ func selectPartition(orderID *receipt.OrderID) int {
 	if orderID.HasRoutingKey() {
 		return table.SelectKeyRange(orderID[receipt.RoutingKeyOffset])
 	}
-	return table.KeyRangeCount + table.SelectKeyRange(orderID[len(orderID)-1])
+	return table.KeyRangeCount + int(orderID[len(orderID)-1]%largeOrderPartitionCount)
 }
 
 // weighRoute returns the weight of the inputs of one partition.
@@ -59,15 +68,24 @@ func (s *scheduler) weighRoute(index int) int {
 	return largeOrderWeight * len(s.routes[index])
 }
 
+func sumInputBytes(requests []PreparedRequest, batches []PreparedBatch) (byteCount int) {
+	for index := range requests {
+		byteCount += len(requests[index].Encoded)
+	}
+	for index := range batches {
+		byteCount += batches[index].sumMessageBytes()
+	}
+	return byteCount
+}
+
 // applyInputs runs one phase of a block.
 func (l *Ledger) applyInputs(inputs inputList) {
 	l.context.BeginPhase()
 	inputCount := int32(inputs.countInputs())
-	mayReachMinimum := largeOrderWeight*int(inputCount) >= l.config.MinParallelInputs
 	for index := range inputCount {
 		var orderID *receipt.OrderID
 		var isBarrier bool
-		if mayReachMinimum {
+		if l.usesPartitions {
 			orderID, isBarrier = inputs.classifyInput(index)
 		}
 		route := &l.serialIndexes
@@ -87,7 +105,7 @@ func (l *Ledger) applyRoutedInputs(inputs inputList) {
 	for index := range l.routes {
 		weight += l.weighRoute(index)
 	}
-	if weight >= l.config.MinParallelInputs {
+	if weight > l.config.MinParallelBytes/bytesPerWeight {
 		l.runPartitions(inputs, weight)
 	}
 	for index, route := range &l.routes {
@@ -116,9 +134,10 @@ func (l *Ledger) runPartitions(inputs inputList, weight int) {
 		active = append(active, l.partitions[index])
 	}
 	l.issuer.FlushReservation()
+	budgetBytes := l.context.GetRemainingBudget() * partitionBudgetPercent / 100
 	l.config.RunParallel(len(active), func(position int) {
 		p := active[position]
-		p.beginRun(l.context, l.context.GetRemainingBudget()*l.weighRoute(p.index)/weight)
+		p.beginRun(l.context, budgetBytes*l.weighRoute(p.index)/weight)
 		p.tryInputs(inputs, l.routes[p.index])
 	})
 	l.discardStaleSteps(active)

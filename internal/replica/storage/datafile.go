@@ -8,8 +8,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+)
+
+// A prefetch costs as much as a read from the page cache, so only a slower read starts prefetching.
+const (
+	maxCachedReadDuration = 50 * time.Microsecond
+	prefetchesPerSlowRead = 128
 )
 
 // dataFile implements storagetypes.DataFile. All references to a file use one
@@ -21,6 +28,8 @@ type dataFile struct {
 	description    *storagetypes.FileDescription
 	referenceCount int
 	isIntact       atomic.Bool
+	// prefetchCount is the number of further prefetches that the last slow read justifies.
+	prefetchCount atomic.Int32
 
 	readerMutex sync.RWMutex
 	reader      *chunkFileReader // nil until a read needs it
@@ -60,12 +69,19 @@ func (f *dataFile) ReadChunk(index int) (chunk []byte, err error) {
 
 func (f *dataFile) ReadAt(buffer []byte, offset int64) error {
 	return f.classifyError(f.useReader(func(reader *chunkFileReader) error {
+		start := time.Now()
 		_, err := reader.file.ReadAt(buffer, firstChunkOffset+offset)
+		if time.Since(start) > maxCachedReadDuration {
+			f.prefetchCount.Store(prefetchesPerSlowRead)
+		}
 		return err
 	}))
 }
 
+func (f *dataFile) NeedsPrefetch() bool { return f.prefetchCount.Load() > 0 }
+
 func (f *dataFile) Prefetch(offset int64, size int) {
+	f.prefetchCount.Add(-1)
 	_ = f.useReader(func(reader *chunkFileReader) error { // The read reports a failure.
 		reader.file.Prefetch(firstChunkOffset+offset, size)
 		return nil

@@ -56,6 +56,8 @@ type DataFile interface {
 	ReadChunk(index int) ([]byte, error)
 	// ReadAt fills buffer. The caller verifies it, and calls ReportDamage if that fails.
 	ReadAt(buffer []byte, offset int64) error
+	// NeedsPrefetch reports whether recent reads have waited for the disk.
+	NeedsPrefetch() bool
 	// Prefetch starts to load a range for ReadAt, without waiting.
 	Prefetch(offset int64, size int)
 	// ReportDamage schedules the file's repair, and returns cause as an ErrDamagedFile.

@@ -54,6 +54,7 @@ func (f *memoryFile) Release()                                   { f.disk.refere
 func (*memoryFile) ReportDamage(error) error                     { return storagetypes.ErrDamagedFile }
 func (*memoryFile) Close() error                                 { return nil }
 func (*memoryFile) IsIntact() bool                               { return true }
+func (*memoryFile) NeedsPrefetch() bool                          { return true }
 func (*memoryFile) Prefetch(int64, int)                          {}
 
 type storedCheckpoint struct {

@@ -8,7 +8,7 @@ import (
 )
 
 // KeyRangeCount is the number of ranges into which routing bytes divide the keys.
-const KeyRangeCount = 8
+const KeyRangeCount = 16
 
 // ErrOutsidePartition is the value of the panic that stops an access which a Partition does not allow.
 var ErrOutsidePartition = errors.New("table: access outside the partition")

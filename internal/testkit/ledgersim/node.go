@@ -32,12 +32,12 @@ type node struct {
 	unresponsive     label.Set
 }
 
-func newNode(id label.LedgerID, genesis, latest *proof.Manifest, memoryBytes, workBytes, minParallelInputs int) *node {
+func newNode(id label.LedgerID, genesis, latest *proof.Manifest, memoryBytes, workBytes, minParallelBytes int) *node {
 	store, runner := table.NewStore(table.Options{}), new(threads.Runner)
 	config := ledger.Config{
 		ID: id, Genesis: genesis, Keyring: proof.NewKeyring(latest, symbolic.Verifier{}),
 		TombstoneMemoryBytes: memoryBytes, ParkedStepMemoryBytes: memoryBytes, PhaseWorkBytes: workBytes,
-		MinParallelInputs: minParallelInputs, RunParallel: runner.RunParallel,
+		MinParallelBytes: minParallelBytes, RunParallel: runner.RunParallel,
 	}
 	return &node{Ledger: ledger.New(config, store, symbolic.Verifier{}), store: store, runner: runner, clock: startTime}
 }

@@ -169,7 +169,7 @@ func (w *world) submitRandomOrder() {
 	}
 	order := w.addOrder(unsigned, inputs, true)
 	w.watchOrder(order, w.drawPercent(80))
-	if w.minParallelInputs > 0 && w.drawPercent(20) {
+	if w.minParallelBytes > 0 && w.drawPercent(20) {
 		w.submitWithRival(order, first)
 	}
 	for source := range unsigned.Sources().All() {

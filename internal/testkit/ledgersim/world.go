@@ -29,14 +29,14 @@ var allLedgers = label.NewRangeSet(ledgerCount)
 
 // world is one seeded schedule. A crashed ledger never returns; a stalled channel stands for a temporary outage.
 type world struct {
-	minParallelInputs int
-	random            *rand.Rand
-	trace             io.Writer
-	coverage          sim.Coverage
-	client            *client
-	manifest          *proof.Manifest
-	nodes             [ledgerCount]*node
-	channels          [ledgerCount][ledgerCount][]queuedBatch
+	minParallelBytes int
+	random           *rand.Rand
+	trace            io.Writer
+	coverage         sim.Coverage
+	client           *client
+	manifest         *proof.Manifest
+	nodes            [ledgerCount]*node
+	channels         [ledgerCount][ledgerCount][]queuedBatch
 	// stalled has, by sender, the receivers whose channels deliver nothing.
 	stalled                     [ledgerCount]label.Set
 	dishonest, crashed, retired label.Set
@@ -72,7 +72,7 @@ func convertPanic(cause any) violation {
 // Receipts get terms from sim.FirstTermsSeed on. trace may be nil.
 func RunSeed(seed uint64, trace io.Writer) (sim.Coverage, error) {
 	return runWorld(seed, trace, func(w *world) {
-		w.minParallelInputs, w.hasTerms = int(seed%2), seed >= sim.FirstTermsSeed
+		w.minParallelBytes, w.hasTerms = int(seed%2), seed >= sim.FirstTermsSeed
 		w.runRandomSchedule(int(seed % 3))
 	})
 }
@@ -136,7 +136,7 @@ func (w *world) createNodes(policies []proof.Policies, memoryBytes, workBytes in
 	w.genuineness.RecordManifest(w.manifest)
 	w.tracef("the memory limit is %d bytes, and the budget %d", memoryBytes, workBytes)
 	for id := range allLedgers.All() {
-		w.nodes[id] = newNode(id, genesis, w.manifest, memoryBytes, workBytes, w.minParallelInputs)
+		w.nodes[id] = newNode(id, genesis, w.manifest, memoryBytes, workBytes, w.minParallelBytes)
 	}
 }
 

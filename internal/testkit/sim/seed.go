@@ -107,7 +107,7 @@ func drawOptions(seed uint64) Options {
 		options.Replica.Consensus.LargeBlockBytes = []int{1, 1, 1 << 10}[seed%3]
 	}
 	if seed >= FirstPartialCheckSeed && seed%5 < 2 {
-		options.Replica.MinParallelInputs = 1
+		options.Replica.MinParallelBytes = 1
 	}
 	if seed >= FirstPartialCheckSeed && (seed < FirstLargeBlockSeed || seed%2 == 0) {
 		options.Replica.Consensus.PartialCheckBytes = 1

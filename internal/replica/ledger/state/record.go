@@ -191,7 +191,7 @@ func (s *State) LoadActiveInput(input *receipt.Input, destination *Record) messa
 
 // PrefetchArrival is for a receipt that is probably not live here.
 func (s *State) PrefetchArrival(id *receipt.ID) {
-	s.Receipts.PrefetchAbsentRecord(id[:])
+	s.Receipts.Heads.PrefetchAbsent(id[:])
 	s.tombstones.Prefetch(id[:])
 }
 

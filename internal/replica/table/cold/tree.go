@@ -89,10 +89,13 @@ func (t *Tree) PrefetchBlock(key []byte) {
 	target := makeSortKey(key)
 	mask := computeFilterMask(target.hash)
 	for run := range t.iteratePath(target.hash) {
-		if run.filter.mayContain(target.hash, &mask) {
-			run.file.Prefetch(int64(run.findBlock(target))*blockBytes, blockBytes)
-			return
+		if !run.filter.mayContain(target.hash, &mask) {
+			continue
 		}
+		if run.file.NeedsPrefetch() {
+			run.file.Prefetch(int64(run.findBlock(target))*blockBytes, blockBytes)
+		}
+		return
 	}
 }
 
