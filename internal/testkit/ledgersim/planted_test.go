@@ -55,6 +55,7 @@ var ruleBugs = []plantedBug{
 	{"registry_reserves_twice", soundness.OneController, rulesDirectory + "issuer/statements.go", "r.entry.phase != entryResting || ", ""},
 	{"destination_ignores_issuer_list", soundness.ConditionsEnforced, rulesDirectory + "destination/settlement.go", "return order.Header.HasIssuersOf(s.states)", "return true"},
 	{"abandonment_ignores_parked_settle", soundness.RefusedIsFinal, rulesDirectory + "issuer/read.go", "return parked.outline.mode == receipt.ModeFast || ", "return "},
+	{"undone_without_a_retired_source", soundness.RefusedIsFinal, rulesDirectory + "issuer/undone_orders.go", "!r.shared.Retired.Contains(parked.Source) || ", ""},
 	{"anyone_cancels", soundness.ConditionsEnforced, rulesDirectory + "key_change.go", "body.Kind == message.RequestCancel && ", "false && "},
 	{"anything_is_reclaimed", soundness.OneController, rulesDirectory + "issuer/retirement.go", " || !r.entry.isStranded(r.Retired) {", " {"},
 }

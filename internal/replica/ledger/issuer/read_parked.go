@@ -19,6 +19,8 @@ type ParkedStep struct {
 	Missing receipt.Digest
 	Input   message.ReceiptVersion
 	Source  label.LedgerID
+	// awaitsKey means that Missing is a key, which a manifest update can supply.
+	awaitsKey bool
 	// Height and ParkedAt identify this ledger's block that received the statement.
 	Height   uint64
 	ParkedAt receipt.Timestamp
@@ -58,6 +60,7 @@ func (r *Registry) newStepDescriber() func(value []byte) ParkedStep {
 		return ParkedStep{
 			Key: parked.makeKey(), Kind: parked.kind, Author: parked.author, OrderID: parked.orderID,
 			Missing: missing.digest, Input: missing.state, Source: missing.source, Height: parked.height, ParkedAt: parked.receivedAt,
+			awaitsKey: parked.awaitedKey != nil && missing.digest == receipt.Digest(*parked.awaitedKey),
 		}
 	}
 }

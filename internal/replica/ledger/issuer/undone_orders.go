@@ -63,7 +63,7 @@ func (r *Registry) findParkedProducer(parked *ParkedStep) (key StepKey, found bo
 
 // isPermanentlyMissing takes a step whose missing digest no parked step of a fast order produces.
 func (r *Registry) isPermanentlyMissing(parked *ParkedStep) bool {
-	if !r.shared.Retired.Contains(parked.Source) || parked.Kind == message.KindRestore || r.isPending(parked.Missing) {
+	if !r.shared.Retired.Contains(parked.Source) || parked.Kind == message.KindRestore || parked.awaitsKey || r.isPending(parked.Missing) {
 		return false
 	}
 	// The input of a retired ledger's Export can still be the output of an order that another issuer has registered.
