@@ -71,13 +71,22 @@ func NewTree(leaves []Hash) *Tree {
 
 // Build makes t the tree over a copy of leaves, reusing t's memory.
 func (t *Tree) Build(leaves []Hash) {
-	nodeCount := len(leaves)
-	for width := len(leaves); width > 1; nodeCount += width {
+	t.leafCount = len(leaves)
+	t.nodes = append(slices.Grow(t.nodes[:0], countNodes(len(leaves))), leaves...)
+	t.buildLevelsAbove(0)
+}
+
+func countNodes(leafCount int) int {
+	nodeCount := leafCount
+	for width := leafCount; width > 1; nodeCount += width {
 		width = (width + 1) / 2
 	}
-	t.leafCount = len(leaves)
-	t.nodes = append(slices.Grow(t.nodes[:0], nodeCount), leaves...)
-	for start, end := 0, len(leaves); end-start > 1; start, end = end, len(t.nodes) {
+	return nodeCount
+}
+
+// buildLevelsAbove takes the start of the last level in t.nodes.
+func (t *Tree) buildLevelsAbove(start int) {
+	for end := len(t.nodes); end-start > 1; start, end = end, len(t.nodes) {
 		t.nodes = appendParents(t.nodes, t.nodes[start:end])
 	}
 }

@@ -1,6 +1,7 @@
 package merkle_test
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tevora-clearing/tessera/internal/common/merkle"
+	"github.com/tevora-clearing/tessera/internal/testkit/threads"
 )
 
 func newLeaves(count int) []merkle.Hash {
@@ -97,4 +99,19 @@ func TestReduceTreesMatchesSeparateTrees(t *testing.T) {
 			leaves, nodes = leaves[count:], nodes[count:]
 		}
 	})
+}
+
+func TestParallelBuildGivesTheSameTree(t *testing.T) {
+	runner := threads.Runner{ThreadCount: 4}
+	for _, count := range []int{0, 1, 2047, 2048, 2049, 2561, 3071, 4096, 4099} {
+		leaves := make([][]byte, count)
+		for index := range leaves {
+			leaves[index] = []byte{byte(index), byte(index >> 8)}
+		}
+		var actual merkle.Tree
+		actual.BuildFromData(leaves, runner.RunParallel)
+		if !reflect.DeepEqual(&actual, merkle.NewTree(merkle.AppendLeafHashes(nil, leaves))) {
+			t.Errorf("the tree of %d leaves differs from that of one thread", count)
+		}
+	}
 }

@@ -39,25 +39,13 @@ func SplitEvents(encoded []byte) ([][]byte, error) {
 // BuildTree splits Encoded into List and hashes the events.
 func (e *Events) BuildTree() error { return e.BuildTreeInParallel(nil) }
 
-// leavesPerTask is the number of events whose hashing is worth a thread's wake-up.
-const leavesPerTask = 1024
-
 // BuildTreeInParallel is BuildTree that hashes many events through runParallel, unless that is nil.
 func (e *Events) BuildTreeInParallel(runParallel func(count int, work func(index int))) (err error) {
 	e.List, err = SplitEvents(e.Encoded)
 	if err != nil {
 		return err
 	}
-	leaves, taskCount := make([]merkle.Hash, len(e.List)), len(e.List)/leavesPerTask
-	if runParallel == nil || taskCount < 2 {
-		merkle.AppendLeafHashes(leaves[:0], e.List)
-	} else {
-		runParallel(taskCount, func(task int) {
-			start, end := task*len(leaves)/taskCount, (task+1)*len(leaves)/taskCount
-			merkle.AppendLeafHashes(leaves[start:start], e.List[start:end])
-		})
-	}
-	e.tree.Build(leaves)
+	e.tree.BuildFromData(e.List, runParallel)
 	return nil
 }
 
