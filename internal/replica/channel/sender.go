@@ -108,8 +108,10 @@ func (e *Endpoint) updateSenders(now clock.Instant, isNewView bool) {
 			e.updateSendTimer(now, peer, sender)
 			if isNewView {
 				// A new leader sends at once, because the peer learns from the view of the delivery's
-				// certificate which replica to send to.
-				sender.sendTime = now
+				// certificate which replica to send to. The peer's followers get an acknowledgement,
+				// because one site can have the previous leaders of both ledgers.
+				sender.sendTime, sender.repeatTime = now, now
+				sender.waitingSenders |= (1<<proof.ReplicaCount - 1) &^ (1 << proof.LeaderIndex(peer.view))
 			}
 		}
 		e.nextDue = min(e.nextDue, sender.getDueTime())

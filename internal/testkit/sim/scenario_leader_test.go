@@ -115,6 +115,19 @@ func TestSilentLeaderIsReplacedWithinASecond(t *testing.T) {
 	}
 }
 
+// Each new leader first sends to the other ledgers' silent ones.
+func TestSilentLeadersOfAllLedgersAreReplacedTogether(t *testing.T) {
+	t.Parallel()
+	runWhileBusy(t, "paused", func(s *busyScenario) {
+		for ledger := range s.Ledgers().All() {
+			s.FindLeader(ledger).Pause()
+		}
+		worst := s.measureWorstLatency(4 * time.Second)
+		s.expect(worst <= time.Second, "the worst latency is %v, expected at most 1s", worst)
+		s.expectViewChanges(uint64(s.Ledgers().Len()))
+	})
+}
+
 func TestThreeHealthyReplicasKeepTheirSpeed(t *testing.T) {
 	t.Parallel()
 	for name, slowDown := range map[string]func(*busyScenario, *Node){
