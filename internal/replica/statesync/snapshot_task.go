@@ -103,10 +103,6 @@ func (t *snapshotTask) writeAllFiles() error {
 	if err != nil {
 		return err
 	}
-	// A start from the snapshot skips the blocks whose commits the log has lost, and all replicas may have lost the same.
-	if err := t.config.Store.Sync(); err != nil {
-		return err
-	}
 	return t.writeSnapshotFile(root, files)
 }
 

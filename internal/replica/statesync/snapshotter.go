@@ -55,7 +55,6 @@ type SnapshotSource interface {
 
 // SnapshotStore is the disk that a Snapshotter writes to. It is safe for concurrent use.
 type SnapshotStore interface {
-	Sync() error
 	ReadEntry(height uint64) (storagetypes.Entry, error)
 	// CreateSnapshot starts the snapshot of the state after entry.
 	CreateSnapshot(entry storagetypes.Entry, epochChain []byte) (storagetypes.SnapshotWriter, error)

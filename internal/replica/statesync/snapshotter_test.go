@@ -25,7 +25,6 @@ type fakeSource struct {
 	logBytes    int64
 	chunkCount  int
 	isCommitted bool
-	isLogSynced bool
 }
 
 func (f *fakeSource) Tables() *table.Store             { return f.tables }
@@ -47,15 +46,7 @@ func (f *fakeSource) AppendChunk([]byte) error {
 	return nil
 }
 
-func (f *fakeSource) Sync() error {
-	f.isLogSynced = true
-	return nil
-}
-
 func (f *fakeSource) Commit([]storagetypes.FileDescription) error {
-	if !f.isLogSynced {
-		panic("the snapshot precedes the sync of the log, so a power loss could leave a gap in the archive")
-	}
 	f.isCommitted = true
 	return nil
 }

@@ -186,6 +186,14 @@ func (s *Store) Sync() error {
 	return s.syncIfNeeded()
 }
 
+// syncThrough makes the commits up to height durable. It is concurrent.
+func (s *Store) syncThrough(height uint64) error {
+	if s.syncedHeight.Load() >= height {
+		return nil
+	}
+	return s.Sync()
+}
+
 // syncIfNeeded requires writeMutex.
 func (s *Store) syncIfNeeded() error {
 	s.mutex.Lock()
@@ -201,13 +209,17 @@ func (s *Store) syncActive() error {
 	// Each sync repeats the state, so that damage to earlier records cannot lose it. The marker must precede
 	// the commits that are appended during the sync. No write includes it before the sync has succeeded.
 	var marker extent
-	err := s.flushActive(func() { s.appendToActive(s.buildStateRecord(&s.uncommitted)) }, func() { marker, s.hasUnsynced = s.appendMarker(), false })
+	var committedHeight uint64
+	err := s.flushActive(func() { s.appendToActive(s.buildStateRecord(&s.uncommitted)) }, func() {
+		marker, committedHeight, s.hasUnsynced = s.appendMarker(), s.active.endHeight()-1, false
+	})
 	if err != nil {
 		return err
 	}
 	if err := s.output.file.Sync(); err != nil {
 		return err
 	}
+	s.syncedHeight.Store(committedHeight)
 	if s.damage != "" && s.state != nil {
 		if err := errors.Join(s.directory.Remove(recoveryFileName), s.directory.SyncDirectory()); err != nil {
 			return err

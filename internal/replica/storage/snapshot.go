@@ -20,8 +20,11 @@ func (s *Store) newSnapshotWriter(entry storagetypes.Entry, epochChain []byte, n
 
 // CreateSnapshot starts the snapshot of the state after entry. It is concurrent.
 func (s *Store) CreateSnapshot(entry storagetypes.Entry, epochChain []byte) (storagetypes.SnapshotWriter, error) {
-	var err error
-	s.staleDownload.Do(func() { err = removeFiles(s.directory, downloadFileName) })
+	// A start skips to a snapshot above the log. That would lose the blocks between them, whose certificates may be on no other disk.
+	err := s.syncThrough(entry.Height)
+	if err == nil {
+		s.staleDownload.Do(func() { err = removeFiles(s.directory, downloadFileName) })
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -126,9 +126,11 @@ type Store struct {
 	archiveMutex sync.Mutex
 	// staleDownload resumes or removes the download that an earlier process left.
 	staleDownload sync.Once
-	readCache     atomic.Pointer[readWindow]
-	archiveCache  archiveCache
-	compactor     compactor
+	// syncedHeight is a lower bound of the durable commits.
+	syncedHeight atomic.Uint64
+	readCache    atomic.Pointer[readWindow]
+	archiveCache archiveCache
+	compactor    compactor
 }
 
 func lockStore(directory FS, options Options) (*Store, []string, error) {

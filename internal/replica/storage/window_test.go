@@ -222,3 +222,20 @@ func TestLogMixesCompressedAndUncompressedRecords(t *testing.T) {
 		}
 	}
 }
+
+// A start that skips to such a snapshot would drop the locked blocks below it, which no other replica may have.
+func TestSnapshotIsNeverAheadOfTheSyncedLog(t *testing.T) {
+	directory := memfs.New(1)
+	store := createStore(t, directory, storage.Options{})
+	store.AppendLockedBlocks(1, [][]byte{makeBlock(1), makeBlock(2)}, []byte("lock"))
+	requireNoError(t, store.Sync())
+	for height := uint64(1); height <= 2; height++ {
+		store.AppendCommit(height, 1, makeField("header", height), nil, nil)
+	}
+	requireNoError(t, writeSnapshot(store, 2))
+	directory.Crash()
+	store = openStore(t, directory, storage.Options{})
+	if store.SnapshotHeight() != 2 || store.CommittedHeight() != 2 {
+		t.Errorf("the snapshot's height is %d and the committed height %d, expected 2", store.SnapshotHeight(), store.CommittedHeight())
+	}
+}

@@ -50,6 +50,13 @@ func TestWindowSeeds(t *testing.T) { testWindowSeeds(t, RunSeed, *windowSeedCoun
 
 func TestDishonestWindowSeeds(t *testing.T) { testWindowSeeds(t, RunDishonestSeed, *windowSeedCount/2) }
 
+// TestStorageFaultWindowSeeds loses, damages and replaces files while several blocks are uncommitted or unsynced.
+func TestStorageFaultWindowSeeds(t *testing.T) {
+	for _, runSeed := range []func(uint64, io.Writer) (Coverage, error){RunCheckpointSeed, RunDamageSeed, RunOldDiskSeed, RunCompactionSeed} {
+		testWindowSeeds(t, runSeed, *windowSeedCount/4)
+	}
+}
+
 // testWindowSeeds also requires that the seeds have several blocks in progress.
 func testWindowSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Coverage, error), count uint64) {
 	summary := runAndReportSeeds(t, func(seed uint64, trace io.Writer) (Coverage, error) { return runSeed(FirstWindowSeed+seed, trace) }, count)
