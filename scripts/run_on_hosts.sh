@@ -75,8 +75,9 @@ copy_logs() {
 }
 
 # Converts the replicas' metrics on standard input to one JSON line each, with sums over peers.
+# It appends a line for each auditor to the file $1.
 format_samples() {
-  awk -v time="$(date +%s)" -v pattern="$sampled_metrics" '
+  awk -v time="$(date +%s)" -v pattern="$sampled_metrics" -v auditor_path="$1" '
     $0 ~ pattern {
       name = $1
       sub(/^tessera_/, "", name)
@@ -85,7 +86,11 @@ format_samples() {
       if (name == "ready") { labels = $1; gsub(/^[^{]*[{]|["}]/, "", labels); gsub(/[a-z]+/, "\"&\"", labels); gsub(/=/, ":", labels) }
       values[name] += $2
     }
+    /^tessera_auditor_lag_seconds/ && $2 + 0 > max_lag + 0 { max_lag = $2 }
+    /^tessera_auditor_claims_total/ { claims = $2 }
     $0 == "END" {
+      if (max_lag > 0) printf "{\"time\":%s,\"max_lag_seconds\":%.3f,\"claims\":%.0f}\n", time, max_lag, claims >>auditor_path
+      max_lag = 0
       if (labels != "") {
         printf "{\"time\":%s,%s", time, labels
         for (name in values) if (values[name] != 0 || name == "ready") printf ",\"%s\":%.12g", name, values[name]
@@ -105,7 +110,7 @@ sample_host() {
     sleep 1 &
     local sleep_pid=$!
     # A replica that is down has no sample.
-    { curl --silent --noproxy '*' --max-time 3 --write-out '\nEND\n' "${urls[@]}" || true; } | format_samples >>"$output_directory/metrics-$host.jsonl"
+    { curl --silent --noproxy '*' --max-time 3 --write-out '\nEND\n' "${urls[@]}" || true; } | format_samples "$output_directory/auditor-$host.jsonl" >>"$output_directory/metrics-$host.jsonl"
     if [[ -r /proc/stat ]]; then echo "$(date +%s) $(head -1 /proc/stat)" >>"$output_directory/cpu-$host.txt"; fi
     copy_logs "$profile" "$output_directory"
     wait $sleep_pid
