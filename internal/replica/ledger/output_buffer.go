@@ -10,11 +10,15 @@ type outputBuffer struct {
 	entries   []outputEntry
 	data      []byte // the encoding of each entry
 	indexKeys []uint64
+	// inputIndex is that of the current step.
+	inputIndex int32
+	// copied is the part that copyEntries has passed on.
+	copied outputMark
 }
 
 // outputEntry is an event or a message.
 type outputEntry struct {
-	size                int32
+	inputIndex, size    int32
 	receiver            label.LedgerID
 	isMessage, isUrgent bool
 }
@@ -22,16 +26,15 @@ type outputEntry struct {
 type outputMark struct{ entryCount, byteCount, indexKeyCount int }
 
 func (b *outputBuffer) SendMessage(to label.LedgerID, encoded []byte, urgent bool) {
-	b.addEntry(outputEntry{int32(len(encoded)), to, true, urgent}, encoded)
+	b.addEntry(outputEntry{receiver: to, isMessage: true, isUrgent: urgent}, encoded)
 }
 
-func (b *outputBuffer) EmitEvent(encoded []byte) {
-	b.addEntry(outputEntry{size: int32(len(encoded))}, encoded)
-}
+func (b *outputBuffer) EmitEvent(encoded []byte) { b.addEntry(outputEntry{}, encoded) }
 
 func (b *outputBuffer) AddIndexKey(key uint64) { b.indexKeys = append(b.indexKeys, key) }
 
 func (b *outputBuffer) addEntry(entry outputEntry, encoded []byte) {
+	entry.inputIndex, entry.size = b.inputIndex, int32(len(encoded))
 	b.entries, b.data = append(b.entries, entry), append(b.data, encoded...)
 	table.PrefetchSpareBytes(b.data, len(encoded))
 }
@@ -42,19 +45,20 @@ func (b *outputBuffer) getMark() outputMark {
 
 func (b *outputBuffer) truncate(mark outputMark) {
 	b.entries, b.data, b.indexKeys = b.entries[:mark.entryCount], b.data[:mark.byteCount], b.indexKeys[:mark.indexKeyCount]
+	b.copied = outputMark{}
 }
 
-func (b *outputBuffer) copyTo(output Output) {
-	data := b.data
-	for _, entry := range b.entries {
+// copyEntries passes on the events and messages of one input. The calls must have the order of the steps.
+func (b *outputBuffer) copyEntries(inputIndex int32, output Output) {
+	for next := &b.copied; next.entryCount < len(b.entries) && b.entries[next.entryCount].inputIndex == inputIndex; next.entryCount++ {
+		entry := &b.entries[next.entryCount]
+		encoded := b.data[next.byteCount:][:entry.size]
+		next.byteCount += len(encoded)
+		table.PrefetchSpareBytes(b.data[:next.byteCount], len(encoded))
 		if entry.isMessage {
-			output.SendMessage(entry.receiver, data[:entry.size], entry.isUrgent)
+			output.SendMessage(entry.receiver, encoded, entry.isUrgent)
 		} else {
-			output.EmitEvent(data[:entry.size])
+			output.EmitEvent(encoded)
 		}
-		data = data[entry.size:]
-	}
-	for _, key := range b.indexKeys {
-		output.AddIndexKey(key)
 	}
 }

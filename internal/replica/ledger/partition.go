@@ -80,6 +80,7 @@ func (p *partition) tryInput(inputs inputList, index int32) (isApplied bool) {
 		p.destination.DiscardStep()
 		p.view.FinishPrefetches()
 	}()
+	p.output.inputIndex = index
 	inputs.applyInput(p.Ledger, index)
 	if p.context.GetRemainingBudget() < 0 {
 		p.context.RequireSerialPhase()

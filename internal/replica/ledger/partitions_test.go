@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
@@ -153,5 +154,29 @@ func TestPartitionsSpendAnOutputOfTheSameBlock(t *testing.T) {
 	n.executeRequests(0, merge.request, sale.request)
 	if _, decided := n.nodes[0].FindDecision(sale.id); decided != state.DecisionExported {
 		t.Errorf("the decision on the sale of the merged receipt is %v, expected it to be exported", decided)
+	}
+}
+
+func TestPartitionsKeepTheOrderOfIndependentOutputs(t *testing.T) {
+	var outputs [2]*blockOutput
+	for side := range outputs {
+		n := newNetwork(t, make([]proof.Policies, 2), label.Set{}, 0)
+		states := n.issueStates(0, 61)
+		n.runOrder(n.buildTransfers(1, states[60])) // The channel's first Export sets a timer, in the serial phase.
+		if side == 1 {
+			n.usePartitions()
+		}
+		var requests []*message.Request
+		for group := range slices.Chunk(states[:60], 3) {
+			requests = append(requests, n.buildTransfers(1, group[0]).request, n.buildTransfers(1, group[1:]...).request)
+		}
+		n.onBlock = func(output *blockOutput) { outputs[side] = output }
+		n.executeRequests(0, requests...)
+		if target := n.nodes[0]; (target.ParallelInputCount > 0) != (side == 1) {
+			t.Fatalf("partitions have executed %d inputs on side %d, expected some only on side 1", target.ParallelInputCount, side)
+		}
+	}
+	if !reflect.DeepEqual(outputs[0].events, outputs[1].events) || !reflect.DeepEqual(outputs[0].messages, outputs[1].messages) {
+		t.Error("the events or messages differ from those of a serial execution")
 	}
 }

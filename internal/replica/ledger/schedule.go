@@ -49,9 +49,13 @@ type scheduler struct {
 	// routes and serialIndexes hold the inputs since the last barrier.
 	routes        [PartitionCount][]int32
 	serialIndexes []int32
+	// routed has the inputs of all routes, in the order of the block.
+	routed []routedInput
 	// ParallelInputCount and DiscardedInputCount count, since the start, the inputs that partitions have executed and discarded.
 	ParallelInputCount, DiscardedInputCount uint64
 }
+
+type routedInput struct{ inputIndex, partitionIndex int32 }
 
 func selectPartition(orderID *receipt.OrderID) int {
 	if orderID.HasRoutingKey() {
@@ -88,11 +92,12 @@ func (l *Ledger) applyInputs(inputs inputList) {
 		if l.usesPartitions {
 			orderID, isBarrier = inputs.classifyInput(index)
 		}
-		route := &l.serialIndexes
-		if orderID != nil {
-			route = &l.routes[selectPartition(orderID)]
+		if orderID == nil {
+			l.serialIndexes = append(l.serialIndexes, index)
+		} else {
+			selected := selectPartition(orderID)
+			l.routes[selected], l.routed = append(l.routes[selected], index), append(l.routed, routedInput{index, int32(selected)})
 		}
-		*route = append(*route, index)
 		if isBarrier || index == inputCount-1 {
 			l.applyRoutedInputs(inputs)
 		}
@@ -118,7 +123,7 @@ func (l *Ledger) applyRoutedInputs(inputs inputList) {
 			inputs.applyInput(l, index)
 		}
 	}
-	l.serialIndexes = l.serialIndexes[:0]
+	l.serialIndexes, l.routed = l.serialIndexes[:0], l.routed[:0]
 }
 
 // runPartitions leaves the discarded inputs in l.routes. weight is that of all routes.
@@ -165,11 +170,7 @@ func (l *Ledger) discardStaleSteps(active []*partition) {
 
 func (l *Ledger) mergePartitions(active []*partition) {
 	contexts := make([]*block.Context, len(active))
-	outputs := table.Task{Run: func() {
-		for _, p := range active {
-			p.output.copyTo(l.context.Output)
-		}
-	}}
+	outputs := table.Task{Run: func() { l.copyOutputs(active) }}
 	for position, p := range active {
 		executedCount := len(l.routes[p.index]) - len(p.discarded)
 		l.ParallelInputCount, l.DiscardedInputCount = l.ParallelInputCount+uint64(executedCount), l.DiscardedInputCount+uint64(len(p.discarded))
@@ -177,6 +178,18 @@ func (l *Ledger) mergePartitions(active []*partition) {
 		l.issuer.MergeExports(p.issuer)
 	}
 	l.context.MergePartitions(contexts, outputs, l.config.RunParallel)
+}
+
+// copyOutputs restores the order of the inputs, in which the archive compresses best. No step has read what another partition has written.
+func (l *Ledger) copyOutputs(active []*partition) {
+	for _, input := range l.routed {
+		l.partitions[input.partitionIndex].output.copyEntries(input.inputIndex, l.context.Output)
+	}
+	for _, p := range active {
+		for _, key := range p.output.indexKeys {
+			l.context.Output.AddIndexKey(key)
+		}
+	}
 }
 
 func runSerially(count int, work func(index int)) {
