@@ -2,7 +2,7 @@
 // inputs, and dispatches them to the roles in its subpackages. All its replicated state is in a table.Store, and it performs no I/O.
 //
 // PrepareRequests and PrepareBatches decode, hash and verify without state and
-// are safe for concurrent use. Every other method needs the caller's one thread.
+// are safe for concurrent use. Every other method needs the caller's one thread, although ExecuteBlock starts others.
 package ledger
 
 import (

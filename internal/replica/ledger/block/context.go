@@ -20,7 +20,7 @@ type Inputs struct {
 	RulesVersion uint8
 }
 
-// Output receives the effects of a block. It must copy its arguments.
+// Output receives the effects of a block. It must copy its arguments. The calls can be on any thread, one at a time.
 type Output interface {
 	// SendMessage appends a message to the channel to another ledger, which
 	// may be missing from the manifest. A client is waiting for an urgent one.
