@@ -42,6 +42,8 @@ func TestPlantedBugs(t *testing.T) {
 		{"read_ignores_last_vote", "TestConsensusFaults/read_between", "../../replica/query/scheduler.go",
 			"s.startReads()",
 			"for i := range s.dueReads { s.dueReads[i].height = 0; s.config.Consensus.(*consensus.Core).RevertExecution() }; s.startReads()"},
+		{"answer_before_commit", "TestWindowSeeds", "../../replica/eventloop/read_point.go", "if p.isPending {", "if false {"},
+		{"answer_after_revert", "TestWindowSeeds", "../../replica/execution/window.go", "ReadPoint.Resolve(false)", "ReadPoint.Resolve(true)"},
 		{"label_omits_source", randomSeeds, "../../../label/label.go", "func (l *Label) AddEdge(from, to LedgerID) {",
 			"func (l *Label) AddEdge(from, to LedgerID) { l.Entries = slices.DeleteFunc(l.Entries, " +
 				"func(e Entry) bool { return e.Ledger == from && len(l.Entries) > 1 }); from = to"},
@@ -50,7 +52,7 @@ func TestPlantedBugs(t *testing.T) {
 	} {
 		bugs = append(bugs, planted.Bug{
 			Name: bug.name, File: bug.file, Old: bug.correct, New: bug.defective,
-			TestArguments:  []string{".", "-timeout", "1h", "-run", bug.test, "-seeds", "2000", "-old-disk-seeds", "500", "-large-block-seeds", "2000"},
+			TestArguments:  []string{".", "-timeout", "1h", "-run", bug.test, "-seeds", "2000", "-old-disk-seeds", "500", "-large-block-seeds", "2000", "-window-seeds", "2000"},
 			ExpectedOutput: ErrViolation.Error(),
 		})
 	}
