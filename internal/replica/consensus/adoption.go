@@ -39,7 +39,7 @@ func PlanAdoption(log Log, store MarkStore, committed proof.CertifiedHeader, min
 	if err != nil {
 		return State{}, Mark{}, err
 	}
-	disk, err := ReadDisk(log, committed.Header.Height)
+	disk, err := ReadDisk(log, committed)
 	if err == nil {
 		err = disk.readLock(log)
 	}

@@ -34,6 +34,8 @@ type node struct {
 	clockOffset time.Duration
 	isLiar      bool
 	err         error
+	// holdsStageTasks keeps endStageTasks from ending them.
+	holdsStageTasks bool
 }
 
 // cluster runs the Cores of one ledger and checks agreement and signatures.
@@ -158,7 +160,7 @@ func (n *node) endStageTask(index int) {
 
 func (c *cluster) endStageTasks() {
 	for _, n := range c.nodes {
-		for len(n.application.stageTasks) > 0 {
+		for len(n.application.stageTasks) > 0 && !n.holdsStageTasks {
 			n.endStageTask(0)
 		}
 	}
@@ -210,7 +212,7 @@ func (n *node) checkSignature(message Message) {
 // checkVoteIsDurable fails unless the synced log and the mark have the lock of vote.
 func (n *node) checkVoteIsDurable(vote RoundSignature) {
 	synced := n.log.getSynced()
-	disk, err := ReadDisk(synced, synced.getCommitted().Header.Height)
+	disk, err := ReadDisk(synced, synced.getCommitted())
 	mark, _ := ReadMark(&n.marks)
 	if err != nil || disk.Lock == nil || disk.Lock.View() != vote.View || disk.Lock.Height < vote.Height || mark.VotedHeight() < vote.Height || mark.LockRank != vote.View+1 {
 		n.cluster.t.Fatalf("replica %d voted in view %d at height %d with synced lock %v and mark %v: %v", n.index, vote.View, vote.Height, disk.Lock, mark, err)

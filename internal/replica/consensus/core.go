@@ -97,7 +97,7 @@ type peer struct {
 
 // New returns the Core of a replica that has replayed its committed blocks.
 func New(config Config, now clock.Reading) (*Core, error) {
-	disk, err := ReadDisk(config.Log, config.Committed.Header.Height)
+	disk, err := ReadDisk(config.Log, config.Committed)
 	if err != nil {
 		return nil, err
 	}

@@ -78,9 +78,17 @@ func (m Mark) VotedHeight() uint64 {
 	return m.CommittedHeight + min(m.LockRank, 1) + uint64(m.LockOffset)
 }
 
-func (m Mark) isAheadOf(other Mark) bool {
-	return m.View > other.View || m.RequestedView > other.RequestedView || m.Joined&^other.Joined != 0 ||
-		cmp.Or(cmp.Compare(m.CommittedHeight, other.CommittedHeight), cmp.Compare(m.LockRank, other.LockRank), cmp.Compare(m.LockOffset, other.LockOffset)) > 0
+func (m Mark) isAheadOf(disk Disk) bool {
+	other := disk.Mark()
+	if m.View > other.View || m.RequestedView > other.RequestedView || m.Joined&^other.Joined != 0 || m.CommittedHeight > other.CommittedHeight {
+		return true
+	}
+	// A log can have later commits than the mark and still lack its lock, because commits are appended beside the log stage.
+	// Only a higher lock replaces that lock, or the commit of another chain, whose certificate has a later view.
+	if other.LockRank == 0 && other.CommittedHeight > m.CommittedHeight {
+		other.LockRank = disk.committedView + 1
+	}
+	return m.VotedHeight() > other.CommittedHeight && cmp.Or(cmp.Compare(m.LockRank, other.LockRank), cmp.Compare(m.VotedHeight(), disk.Mark().VotedHeight())) > 0
 }
 
 // Mark returns the high-water mark that d has reached.
@@ -93,7 +101,7 @@ func (d Disk) Mark() Mark {
 }
 
 func (d Disk) checkReaches(expected Mark) error {
-	if actual := d.Mark(); expected.isAheadOf(actual) {
+	if actual := d.Mark(); expected.isAheadOf(d) {
 		return fmt.Errorf("%w: it ends at height %d in view %d, before its high-water mark at height %d in view %d",
 			ErrOldDisk, actual.VotedHeight(), actual.View, expected.VotedHeight(), expected.View)
 	}

@@ -161,8 +161,8 @@ func (s *script) runCommand(name string, a arguments) {
 		}
 		s.printLine("syncs: %v, signatures verified: %d", counts, s.verifiedCount)
 		s.verifiedCount = 0
-	case "rebuild": // Rebuilds replicas 0 and 1 from 2 and 3.
-		s.rebuildReplicas()
+	case "rebuild": // Rebuilds the replicas "lost" from the two others.
+		s.rebuildReplicas(a.getValues("lost"))
 	default:
 		for _, argument := range a {
 			if index, err := strconv.Atoi(argument.Key); err == nil {
@@ -197,6 +197,13 @@ func (s *script) runNodeCommand(name string, n *node, a arguments) {
 		n.core, n.log, n.marks = nil, s.backups[n].clone(), memoryMarks{}
 	case "roll-back-directory":
 		n.core, n.log = nil, s.backups[n].clone()
+	case "lose-last-lock": // The disk destroys the last record with a lock and all after it, as if they were a torn tail.
+		n.core = nil
+		for isLock := false; !isLock; n.log.records = n.log.records[:len(n.log.records)-1] {
+			isLock = n.log.records[len(n.log.records)-1].lock != nil
+		}
+	case "hold-tasks", "release-tasks":
+		n.holdsStageTasks = name == "hold-tasks"
 	case "unbind-mark":
 		n.core, n.marks.bindingErr = nil, errors.New("it was copied")
 	case "adopt":
@@ -215,7 +222,7 @@ func (s *script) runNodeCommand(name string, n *node, a arguments) {
 		source := s.nodes[a.getNumber("from")]
 		n.core.RevertExecution()
 		state := n.log.State()
-		disk, _ := ReadDisk(n.log, source.core.CommittedHeight())
+		disk, _ := ReadDisk(n.log, *source.core.committed)
 		n.log.records = slices.DeleteFunc(slices.Clone(source.log.records), func(r logRecord) bool { return r.state != nil })
 		if disk.Lock != nil {
 			n.log.AppendLockedBlocks(disk.CommittedHeight+1, encodeBlocks(disk.LockedBlocks), disk.Lock.AppendTo(nil))
@@ -298,12 +305,18 @@ func (s *script) forgePartialLock(liar *node) {
 	liar.core.broadcastMessage(lock)
 }
 
-func (s *script) rebuildReplicas() {
+func (s *script) rebuildReplicas(lostIndexes []string) {
 	var disks [2]Disk
-	lost, intact := s.nodes[:2], s.nodes[2:]
+	var lost, intact []*node
+	for _, n := range s.nodes {
+		if slices.Contains(lostIndexes, fmt.Sprint(n.index)) {
+			lost = append(lost, n)
+		} else {
+			intact = append(intact, n)
+		}
+	}
 	for index, n := range intact {
-		lastCommit, _ := n.log.findLast(func(r logRecord) bool { return r.certified != nil })
-		disks[index], _ = ReadDisk(n.log, lastCommit.height)
+		disks[index], _ = ReadDisk(n.log, n.log.getCommitted())
 	}
 	sourceIndex, state, err := PlanRebuild(disks)
 	if err != nil {
@@ -314,7 +327,7 @@ func (s *script) rebuildReplicas() {
 		n.log.AppendState(state.Encode())
 	}
 	for _, n := range lost {
-		n.log = intact[sourceIndex].log.clone()
+		n.log, n.marks = intact[sourceIndex].log.clone(), memoryMarks{}
 	}
 }
 

@@ -104,18 +104,21 @@ func ParseState(encoded []byte) (State, error) {
 type Disk struct {
 	State           State
 	CommittedHeight uint64
+	// committedBlockHash is that of the block at CommittedHeight, and committedView that of its certificate.
+	committedBlockHash proof.Hash
+	committedView      uint64
 	// Lock is the highest one above CommittedHeight, if any, and LockedBlocks is its chain.
 	Lock         *Lock
 	LockedBlocks []*Block
 }
 
-// ReadDisk summarizes log, whose highest committed block is at committedHeight.
-func ReadDisk(log Log, committedHeight uint64) (Disk, error) {
+// ReadDisk summarizes log. committed is its last certificate, or the zero value.
+func ReadDisk(log Log, committed proof.CertifiedHeader) (Disk, error) {
 	state, err := ParseState(log.State())
 	if err != nil {
 		return Disk{}, fmt.Errorf("read consensus state: %w", err)
 	}
-	disk := Disk{State: state, CommittedHeight: committedHeight}
+	disk := Disk{State: state, CommittedHeight: committed.Header.Height, committedBlockHash: committed.Header.InputsDigest, committedView: committed.Certificate.View}
 	if !state.Recovering {
 		err = disk.readLock(log)
 	}
@@ -144,12 +147,14 @@ func (d *Disk) readLock(log Log) error {
 	return nil
 }
 
-// getLockAbove returns the lock if it covers a block above height, and otherwise nil.
-func (d Disk) getLockAbove(height uint64) *Lock {
-	if d.Lock != nil && d.Lock.Height > height {
-		return d.Lock
+// getLockAbove returns the lock if it covers a child of the committed block of latest, which has committed
+// at least as much as d. Otherwise it returns nil: the ledger has committed the locked chain, or replaced it.
+func (d Disk) getLockAbove(latest Disk) *Lock {
+	offset := latest.CommittedHeight - d.CommittedHeight
+	if offset >= uint64(len(d.LockedBlocks)) || offset > 0 && d.LockedBlocks[offset].Parent != latest.committedBlockHash {
+		return nil
 	}
-	return nil
+	return d.Lock
 }
 
 // PlanRebuild plans the rebuild of two lost replicas from the disks of the two
@@ -163,8 +168,11 @@ func PlanRebuild(intact [2]Disk) (sourceIndex int, state State, err error) {
 	}
 	first, second := intact[0], intact[1]
 	// The source and its two copies are a quorum, so it must have the lock of every block that may be certified.
-	committedHeight := max(first.CommittedHeight, second.CommittedHeight)
-	firstLock, secondLock := first.getLockAbove(committedHeight), second.getLockAbove(committedHeight)
+	latest := first
+	if second.CommittedHeight > first.CommittedHeight {
+		latest = second
+	}
+	firstLock, secondLock := first.getLockAbove(latest), second.getLockAbove(latest)
 	if secondLock.outranks(firstLock) || !firstLock.outranks(secondLock) && second.CommittedHeight > first.CommittedHeight {
 		sourceIndex = 1
 	}

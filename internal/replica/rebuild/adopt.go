@@ -53,15 +53,8 @@ func AdoptDisk(disk Disk, identity string, options AdoptionOptions) (_ Adoption,
 }
 
 func (d *openedDisk) planAdoption(minHeight uint64) (consensus.State, consensus.Mark, error) {
-	var committed proof.CertifiedHeader
-	if height := d.summary.CommittedHeight; height > 0 {
-		encoded, _, err := d.store.ReadCommit(height)
-		if err == nil {
-			committed, err = proof.ParseCertifiedHeader(encoded)
-		}
-		if err != nil {
-			return consensus.State{}, consensus.Mark{}, fmt.Errorf("read the certificate at height %d: %w", height, err)
-		}
+	if d.committedErr != nil {
+		return consensus.State{}, consensus.Mark{}, d.committedErr
 	}
-	return consensus.PlanAdoption(d.store, d.marks, committed, minHeight)
+	return consensus.PlanAdoption(d.store, d.marks, d.committed, minHeight)
 }

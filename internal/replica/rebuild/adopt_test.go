@@ -18,7 +18,7 @@ func commitFirstBlock(t *testing.T, disk Disk, state consensus.State) *storage.S
 	store := openStore(t, disk)
 	store.AppendState(state.Encode())
 	store.AppendBlock(1, (&consensus.Block{Height: 1}).Encoded(), nil)
-	store.AppendCommit(1, 0, (&proof.CertifiedHeader{Header: proof.Header{Height: 1}, Certificate: testCertificate}).AppendTo(nil), nil, nil)
+	store.AppendCommit(1, 0, encodeCertificate(1), nil, nil)
 	requireNoError(t, store.SyncIdle())
 	return store
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 // Disk is the data directory and the high-water mark of a stopped replica.
@@ -23,6 +24,9 @@ type openedDisk struct {
 	store   *storage.Store
 	marks   *storage.MarkFile
 	summary consensus.Disk
+	// committed is the last certificate. With committedErr, which a lost disk may have, only its height is set.
+	committed    proof.CertifiedHeader
+	committedErr error
 	// mark is the one found by openDisk.
 	mark consensus.Mark
 	// archivedHeight is above the log's height if the archive volume has outlived the data volume.
@@ -54,8 +58,25 @@ func (d *openedDisk) loadFiles(identity string) (err error) {
 	if err != nil {
 		return err
 	}
-	d.summary, err = consensus.ReadDisk(d.store, d.store.CommittedHeight())
+	d.committed, d.committedErr = readLastCertificate(d.store)
+	d.summary, err = consensus.ReadDisk(d.store, d.committed)
 	return err
+}
+
+// readLastCertificate returns the zero value at genesis, and only the height with an error.
+func readLastCertificate(store *storage.Store) (committed proof.CertifiedHeader, err error) {
+	height := store.CommittedHeight()
+	if height == 0 {
+		return committed, nil
+	}
+	encoded, _, err := store.ReadCommit(height)
+	if err == nil {
+		committed, err = proof.ParseCertifiedHeader(encoded)
+	}
+	if err != nil {
+		return proof.CertifiedHeader{Header: proof.Header{Height: height}}, fmt.Errorf("read the certificate at height %d: %w", height, err)
+	}
+	return committed, nil
 }
 
 func (d *openedDisk) syncState(state consensus.State) error {

@@ -29,9 +29,13 @@ func createArchivedDisk(t *testing.T, lastHeight uint64, retentionBytes int64) (
 	store.AppendState(consensus.State{}.Encode())
 	for height := uint64(1); height <= lastHeight; height++ {
 		store.AppendBlock(height, (&consensus.Block{Height: height}).Encoded(), nil)
-		store.AppendCommit(height, 0, nil, nil, nil)
+		var certified []byte
+		if height == lastHeight {
+			certified = encodeCertificate(height)
+		}
+		store.AppendCommit(height, 0, certified, nil, nil)
 	}
-	writer, err := store.CreateSnapshot(storagetypes.Entry{Height: lastHeight}, nil)
+	writer, err := store.CreateSnapshot(storagetypes.Entry{Height: lastHeight, CertifiedHeader: encodeCertificate(lastHeight)}, nil)
 	requireNoError(t, err)
 	requireNoError(t, errors.Join(store.Sync(), writer.AppendChunk([]byte("state")), writer.Commit(nil), writer.Close()))
 	for task := store.NextTask(); task != nil; task = store.NextTask() {

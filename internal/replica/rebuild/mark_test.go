@@ -14,8 +14,10 @@ func TestLastSyncErasedAtPowerLossIsDetected(t *testing.T) {
 		disk, markVolume := newEmptyDisk(), memfs.New(seed)
 		disk.Mark.Directory = markVolume
 		store, marks := commitFirstBlock(t, disk, consensus.State{}), openMark(t, disk)
+		committed, err := readLastCertificate(store)
+		requireNoError(t, err)
 		advanceMark := func() {
-			summary, err := consensus.ReadDisk(store, 1)
+			summary, err := consensus.ReadDisk(store, committed)
 			requireNoError(t, errors.Join(err, store.Sync(), marks.WriteMark(summary.Mark().Encode())))
 		}
 		advanceMark()
@@ -23,7 +25,7 @@ func TestLastSyncErasedAtPowerLossIsDetected(t *testing.T) {
 		store.AppendBlock(2, (&consensus.Block{Height: 2}).Encoded(), (&consensus.Lock{Height: 2, Prepares: testCertificate}).AppendTo(nil))
 		advanceMark()
 		markVolume.Crash()
-		summary, err := consensus.ReadDisk(openStore(t, disk), 1)
+		summary, err := consensus.ReadDisk(openStore(t, disk), committed)
 		requireNoError(t, err)
 		if err := consensus.CheckDisk(summary, openMark(t, disk)); !errors.Is(err, consensus.ErrOldDisk) {
 			t.Fatalf("seed %d: error is %v, expected %v", seed, err, consensus.ErrOldDisk)

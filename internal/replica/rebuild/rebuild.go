@@ -62,7 +62,7 @@ func RecreateReplicas(intact, lost [2]Disk, identity string, reportBytes func(co
 // planRebuild checks the role of each disk, and selects the one to copy.
 func planRebuild(intact, lost [2]*openedDisk) (source *openedDisk, state consensus.State, err error) {
 	for _, disk := range intact {
-		err := consensus.CheckDisk(disk.summary, disk.marks)
+		err := cmp.Or(disk.committedErr, consensus.CheckDisk(disk.summary, disk.marks))
 		if err != nil && !errors.Is(err, consensus.ErrAdoptionPending) {
 			return nil, state, fmt.Errorf("%s: %w", disk.Name, err)
 		}

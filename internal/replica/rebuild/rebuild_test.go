@@ -8,6 +8,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 func openStore(t *testing.T, disk Disk) *storage.Store {
@@ -26,13 +27,17 @@ func newEmptyDisk() Disk {
 	}}
 }
 
+func encodeCertificate(height uint64) []byte {
+	return (&proof.CertifiedHeader{Header: proof.Header{Height: height}, Certificate: testCertificate}).AppendTo(nil)
+}
+
 func createDisk(t *testing.T, state consensus.State, committedHeight uint64) Disk {
 	disk := newEmptyDisk()
 	store := openStore(t, disk)
 	store.AppendState(state.Encode())
 	for height := uint64(1); height <= committedHeight; height++ {
 		store.AppendBlock(height, (&consensus.Block{Height: height}).Encoded(), nil)
-		store.AppendCommit(height, 0, nil, nil, nil)
+		store.AppendCommit(height, 0, encodeCertificate(height), nil, nil)
 	}
 	if err := store.Close(); err != nil {
 		t.Fatal(err)

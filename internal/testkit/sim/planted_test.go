@@ -21,7 +21,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"repair_omits_index_keys", "TestLogRepair", "../../replica/statesync/log_repair.go", "(nil, result.ListIndexKeys())", "(nil, nil)"},
 		{"statement_keys_not_derived", randomSeeds, "../../replica/archive/keys.go", "collector.addStatement(author, encoded)", "_, _ = author, encoded"},
 		{"unindexed_blocks_ignored", "TestCompactionSeeds", "../../replica/storage/index_build.go", "source == nil || source.lastTime < query.minTime", "true"},
-		{"mark_ignored", "TestOldDiskSeeds", "../../replica/consensus/mark.go", "expected.isAheadOf(actual)", "false"},
+		{"mark_ignored", "TestOldDiskSeeds", "../../replica/consensus/mark.go", "expected.isAheadOf(d)", "false"},
 		{"file_identity_ignored", "TestOldDiskSeeds", "../../replica/storage/mark.go", "case identity == expectedIdentity:", "case true:"},
 		{"no_prepare_limit", randomSeeds, "../../replica/consensus/restart.go", "c.getNextHeight() <= c.start.prepareLimit", "false"},
 		{"reported_lock_ignored", randomSeeds, "../../replica/consensus/report.go", "if report.Lock.outranks(highest) {", "if report.Lock == nil {"},
