@@ -86,4 +86,7 @@ An auditor used 0.5 cores at 107,000/s on the cluster. Two limits lay ahead:
 | And 64 entries loaded together | 1,180; 1,332; 936 | 451 |
 | And huge pages | 761; 786 | Not measured |
 
+On the cluster at 300,000/s, each auditor then used 0.65 to 1 core, and 3.2 GiB after 200 s. Its lag was not recorded. Up to half of that memory was the collector's headroom,
+so it now has the gateway's heap policy. Side by side at 20,000/s for 75 s, that took 309 MiB instead of 362, with equal CPU time; a large heap was not measured.
+
 The tables take about 140 bytes for each receipt that has moved. Tables of our own with open addressing would save more, but nothing needs that yet.

@@ -45,7 +45,7 @@ func newAuditCommand(env *environment) *cobra.Command {
 				options.FirstReplica, options.MaxReceipts, proof.ReplicaCount)
 		}
 		env.startServiceLog()
-		adviseHugeHeapOnce()
+		prepareServiceHeap()
 		s, err := env.openSession()
 		if err != nil {
 			return err

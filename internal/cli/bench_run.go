@@ -24,7 +24,7 @@ import (
 // benchHeapHeadroom is how far the load generator's heap may grow between collections.
 const benchHeapHeadroom = 512 << 20
 
-// adviseHugeHeapOnce covers the tables of a load generator or an auditor with 20 million receipts. A second
+// adviseHugeHeapOnce covers the heap of a run with 20 million receipts. A second
 // call would reuse the range, and so zero all of it.
 var adviseHugeHeapOnce = sync.OnceFunc(func() { offheap.AdviseHugeHeap(2 << 30) })
 

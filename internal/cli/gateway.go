@@ -45,7 +45,7 @@ func newGatewayCommand(env *environment) *cobra.Command {
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	command.AddCommand(newTokenCommand(env), newGatewayPruneCommand(env))
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		prepareGatewayHeap()
+		prepareServiceHeap()
 		requestLog := env.stderr // It has its own queue, which counts dropped requests.
 		env.startServiceLog()
 		s, err := env.openSession()
@@ -76,9 +76,9 @@ func newGatewayCommand(env *environment) *cobra.Command {
 	return command
 }
 
-// prepareGatewayHeap lets the heap of a busy gateway grow far between collections.
-// Each one scans and shrinks the stacks of all requests in progress (journal/client-cost.md).
-func prepareGatewayHeap() {
+// prepareServiceHeap lets a small, busy heap grow far between collections, and a large one by less than the runtime would. Each collection
+// of a gateway scans the stacks of all requests in progress (journal/client-cost.md); an auditor's tables have no pointers.
+func prepareServiceHeap() {
 	const maxExtraBytes, hugeHeapBytes = 512 << 20, 2 << 30
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
