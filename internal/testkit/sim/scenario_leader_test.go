@@ -17,9 +17,13 @@ type busyScenario struct {
 }
 
 func runWhileBusy(t *testing.T, name string, body func(*busyScenario)) {
+	runWhileBusyWithOptions(t, name, DefaultOptions(1), body)
+}
+
+func runWhileBusyWithOptions(t *testing.T, name string, options Options, body func(*busyScenario)) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
-		options := DefaultOptions(1).withPolicies(proof.DefaultPolicies())
+		options := options.withPolicies(proof.DefaultPolicies())
 		options.Replica.MaxBlockInterval = options.Replica.BlockInterval // as on a machine with idle cores
 		runScenario(t, options, func(s scenario) {
 			s.Client.startsAtLeaders = true

@@ -1,0 +1,53 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// runAtDistance puts each ledger's replicas in four sites with round trips of 10 to 30 ms, by their index.
+func runAtDistance(t *testing.T, name string, body func(*busyScenario)) {
+	roundTrips := [proof.ReplicaCount][proof.ReplicaCount]time.Duration{{0, 10, 20, 30}, {10, 0, 15, 25}, {20, 15, 0, 20}, {30, 25, 20, 0}}
+	options := DefaultOptions(1)
+	options.Replica.Consensus.PartialCheckBytes, options.MaxLinkLatency = 1, 100*time.Microsecond
+	runWhileBusyWithOptions(t, name, options, func(s *busyScenario) {
+		s.AddRule(func(p *Packet) {
+			if p.Frame != nil {
+				p.Delay += roundTrips[p.From.ID.Index][p.To.ID.Index] * time.Millisecond / 2
+			}
+		})
+		s.measureWorstLatency(3 * time.Second)
+		body(s)
+	})
+}
+
+func TestDistantReplicasOverlapTheirBlocks(t *testing.T) {
+	t.Parallel()
+	runAtDistance(t, "source", func(s *busyScenario) {
+		leader := s.FindLeader(source)
+		before := leader.Status().Consensus.BlocksPipelined
+		worst := s.measureWorstLatency(5 * time.Second)
+		s.expect(worst <= 600*time.Millisecond, "the worst latency is %v, expected at most 600ms", worst)
+		s.expect(leader.Status().Consensus.BlocksPipelined > before, "BlocksPipelined stays at %d, expected more", before)
+		s.expectViewChanges(0)
+	})
+}
+
+// Site 0 has the leaders of all ledgers.
+func TestLossOfADistantSite(t *testing.T) {
+	t.Parallel()
+	for site := range proof.ReplicaCount {
+		runAtDistance(t, fmt.Sprint(site), func(s *busyScenario) {
+			for ledger := range s.Ledgers().All() {
+				s.Replicas(ledger)[site].Pause()
+			}
+			worst := s.measureWorstLatency(3 * time.Second)
+			later := s.measureWorstLatency(3 * time.Second)
+			s.t.Logf("worst latency %v, and %v after 3s", worst, later)
+			s.expect(worst <= 2*time.Second && later <= 600*time.Millisecond, "the worst latency is %v, and %v after 3s, expected at most 2s and 600ms", worst, later)
+		})
+	}
+}
