@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
@@ -142,9 +143,11 @@ func (s *Simulation) observeFrame(node *Node, frame []byte) {
 	switch sent := sent.(type) {
 	case *consensus.Prepare:
 		signed = sent.RoundSignature
+		s.checkPrepareIsOfOneProcess(node, signed)
 	case *consensus.Vote:
 		signed = sent.RoundSignature
 	case *consensus.Proposal:
+		s.checkProposalHasHighestLock(node, sent)
 		signed = consensus.RoundSignature{View: sent.View, Height: sent.Block.Height, Signature: node.Signer.Sign(sent.Block.Hash())}
 	default:
 		status, isStatus := sent.(*consensus.Status)
@@ -162,6 +165,28 @@ func (s *Simulation) observeFrame(node *Node, frame []byte) {
 		s.Failf("replica %s signed conflicting %T messages in view %d at height %d", node, sent, signed.View, signed.Height)
 	}
 	s.signatures[position] = signed.Signature
+}
+
+// checkPrepareIsOfOneProcess fails even for the same block, because a restarted replica cannot know which one it has prepared.
+func (s *Simulation) checkPrepareIsOfOneProcess(node *Node, signed consensus.RoundSignature) {
+	position := signaturePosition{node.ID, 0, signed.View, signed.Height}
+	if startCount, found := s.preparingStarts[position]; found && startCount != node.startCount && !node.HasLostData {
+		s.Failf("replica %s prepared height %d in view %d both before and after a restart", node, signed.Height, signed.View)
+	}
+	s.preparingStarts[position] = node.startCount
+}
+
+func (s *Simulation) checkProposalHasHighestLock(node *Node, proposal *consensus.Proposal) {
+	var view, height uint64
+	var blockHash proof.Hash
+	for _, report := range proposal.Reports {
+		if lock := report.Lock; lock != nil && cmp.Or(cmp.Compare(lock.View(), view), cmp.Compare(lock.Height, height)) > 0 {
+			view, height, blockHash = lock.View(), lock.Height, lock.BlockHash
+		}
+	}
+	if height > 0 && proposal.Block.Hash() != blockHash {
+		s.Failf("replica %s proposed a block at height %d, expected that of the lock of view %d at height %d", node, proposal.Block.Height, view, height)
+	}
 }
 
 func (n *Node) checkRecoveryHasCause() {

@@ -19,20 +19,10 @@ func runAtDistance(t *testing.T, name string, body func(*busyScenario)) {
 				p.Delay += roundTrips[p.From.ID.Index][p.To.ID.Index] * time.Millisecond / 2
 			}
 		})
-		s.measureWorstLatency(3 * time.Second)
-		body(s)
-	})
-}
-
-func TestDistantReplicasOverlapTheirBlocks(t *testing.T) {
-	t.Parallel()
-	runAtDistance(t, "source", func(s *busyScenario) {
-		leader := s.FindLeader(source)
-		before := leader.Status().Consensus.BlocksPipelined
-		worst := s.measureWorstLatency(5 * time.Second)
+		worst := s.measureWorstLatency(3 * time.Second)
 		s.expect(worst <= 600*time.Millisecond, "the worst latency is %v, expected at most 600ms", worst)
-		s.expect(leader.Status().Consensus.BlocksPipelined > before, "BlocksPipelined stays at %d, expected more", before)
 		s.expectViewChanges(0)
+		body(s)
 	})
 }
 

@@ -102,9 +102,11 @@ type Simulation struct {
 	chains     []chain
 	workloads  []*Workload
 	signatures map[signaturePosition][64]byte
-	snapshots  map[snapshotPosition]proof.Hash
-	hasRotated bool
-	err        error
+	// preparingStarts has the startCount of the process that signed each prepare.
+	preparingStarts map[signaturePosition]int
+	snapshots       map[snapshotPosition]proof.Hash
+	hasRotated      bool
+	err             error
 
 	// faults are those that a random run draws from. afterFinish, unless nil, follows its healed phase.
 	faults      []fault
@@ -119,7 +121,8 @@ func New(options Options) *Simulation {
 		Coverage: Coverage{},
 		faults:   faults,
 		options:  options, chains: make([]chain, options.LedgerCount), signatures: map[signaturePosition][64]byte{},
-		snapshots: map[snapshotPosition]proof.Hash{},
+		preparingStarts: map[signaturePosition]int{},
+		snapshots:       map[snapshotPosition]proof.Hash{},
 	}
 	for ledger := range s.Ledgers().All() {
 		info := proof.LedgerInfo{Operator: fmt.Sprint("operator-", ledger), OperatorKey: OperatorSigner(ledger).PublicKey()}
