@@ -316,3 +316,34 @@ func TestTablesAreIdentifiedByName(t *testing.T) {
 		t.Errorf("restoring an unknown table returned %v, expected ErrInvalidSnapshot", err)
 	}
 }
+
+// Half of a working set is in the table at a time, as the tombstones of receipts that leave and return. Other records accumulate.
+func TestWorkingSetIsRarelyFrozen(t *testing.T) {
+	const limitBytes, workingSetSize, checkpointCount = 3000, 600, 40
+	store, disk := NewStore(Options{}), newMemoryDisk()
+	defer store.Close()
+	records := store.NewTable("records", 2, 8).MoveToColdFilesAbove(limitBytes)
+	freezeCount := 0
+	for round := range checkpointCount {
+		disk.commitAndWrite(t, store, func() {
+			for number := range workingSetSize {
+				records.Delete(makeModelKey(number))
+				if number%2 == round%2 {
+					records.Put(makeModelKey(number), make([]byte, 8))
+				}
+			}
+			for number := range 100 {
+				records.Put(makeModelKey(workingSetSize+100*round+number), make([]byte, 8))
+			}
+		})
+		if records.residentCount == 0 {
+			freezeCount++
+		}
+		if records.residentBytes > maxLimitFactor*limitBytes {
+			t.Fatalf("round %d: residentBytes is %d, expected at most %d", round, records.residentBytes, maxLimitFactor*limitBytes)
+		}
+	}
+	if freezeCount < 2 || freezeCount > checkpointCount/5 {
+		t.Errorf("%d of %d checkpoints have frozen the records, expected from 2 to a fifth", freezeCount, checkpointCount)
+	}
+}

@@ -12,6 +12,10 @@ import (
 const (
 	// coldNodeFactor is the size of a full node of cold files, relative to the table's limit.
 	coldNodeFactor = 32
+	// Records that were fetched back show a working set, which each freeze would move to the files again. So each byte of
+	// deletions raises the table's limit by deletionLimitFactor bytes, up to maxLimitFactor times the limit (journal/partitions.md).
+	deletionLimitFactor = 8
+	maxLimitFactor      = 8
 	// maxColdRecordSize keeps many records in each block of a cold file.
 	maxColdRecordSize = 256
 )
@@ -36,7 +40,7 @@ type coldRecords struct {
 type frozenRecords struct{ records, deletions contents }
 
 // MoveToColdFilesAbove makes a Checkpoint move all records to immutable files, once they occupy
-// memoryBytes. Later checkpoints do not write them again, a start does not load them, and scans
+// memoryBytes, or a multiple if cold records are replaced often. Later checkpoints do not write them again, a start does not load them, and scans
 // omit them. It is for permanent records of a small, fixed size. From the first checkpoint on it
 // replaces SpillAbove. Replicas need equal limits for equal checkpoints. It returns t.
 func (t *Table) MoveToColdFilesAbove(memoryBytes int) *Table {
@@ -102,7 +106,7 @@ func (t *Table) deleteCold(keyHash uint64, key []byte, isKnownPresent bool) bool
 	return found
 }
 
-// queueColdPrefetch loads the filters for key now, so that prefetchColdBlocks finds them in the cache.
+// queueColdPrefetch starts with what can hide a cold record of key.
 func (t *Table) queueColdPrefetch(key []byte) {
 	switch len(t.cold.queuedKeys) {
 	case 0:
@@ -111,7 +115,6 @@ func (t *Table) queueColdPrefetch(key []byte) {
 		t.prefetchColdBlocks()
 	}
 	t.cold.queuedKeys = append(t.cold.queuedKeys, key...)
-	t.cold.tree.VisitFilterLines(key, PrefetchBytes)
 	t.cold.deletions.PrefetchAbsentNow(key)
 	for _, frozen := range t.cold.frozen {
 		if frozen.records.residentCount > 0 {
@@ -120,16 +123,29 @@ func (t *Table) queueColdPrefetch(key []byte) {
 	}
 }
 
+// prefetchColdBlocks omits the keys that the memory decides. It loads the filters of all others before it tests any.
 func (t *Table) prefetchColdBlocks() {
+	deletions, coldKeys := t.cold.deletions, t.cold.queuedKeys[:0]
 	for key := range slices.Chunk(t.cold.queuedKeys, t.keySize) {
+		if keyHash := t.hashKey(key); !t.hasResident(&t.schema, keyHash, key) && !deletions.hasResident(&deletions.schema, keyHash, key) {
+			t.cold.tree.VisitFilterLines(key, PrefetchBytes)
+			coldKeys = append(coldKeys, key...)
+		}
+	}
+	for key := range slices.Chunk(coldKeys, t.keySize) {
 		t.cold.tree.PrefetchBlock(key)
 	}
 	t.cold.queuedKeys = t.cold.queuedKeys[:0]
 }
 
+func (t *Table) hasReachedColdLimit() bool {
+	deletionBytes := t.cold.deletions.residentBytes
+	return t.residentBytes+deletionBytes >= min(t.coldLimit+deletionLimitFactor*deletionBytes, maxLimitFactor*t.coldLimit)
+}
+
 // maybeFreezeRecords takes all records out of a table that has reached its limit, in constant time.
 func (t *Table) maybeFreezeRecords() *frozenRecords {
-	if t.cold == nil || (t.residentBytes+t.cold.deletions.residentBytes < t.coldLimit && t.spilledCount == 0) {
+	if t.cold == nil || !t.hasReachedColdLimit() && t.spilledCount == 0 {
 		return nil
 	}
 	frozen := &frozenRecords{t.contents, t.cold.deletions.contents}
