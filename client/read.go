@@ -118,8 +118,8 @@ type readBatch struct {
 	needsSpare bool
 	// isProbe means that the spare has the batch only because of tracking.Machine.TakeReadProbe.
 	isProbe bool
-	// omitted has the replicas that were sent the batch, and were not in the quorum of a resolved entry.
-	omitted tracking.ReplicaSet
+	// Of the replicas that were not in the quorum of a resolved entry, outvoted had answered and late had not.
+	outvoted, late tracking.ReplicaSet
 	// lastLatency is that of the latest answer.
 	lastLatency time.Duration
 	// inFlightCount is that of the session's read window just after the batch was sent.
@@ -359,7 +359,7 @@ func (s *session) resolveReads(batch *readBatch) bool {
 			isComplete = false
 			continue
 		}
-		batch.omitted |= batch.sent &^ agreeing
+		batch.outvoted, batch.late = batch.outvoted|batch.answered&^agreeing, batch.late|batch.sent&^batch.answered
 		reader := codec.NewReader(encoded)
 		reader.Advance(entry.getView().DecodeAt(reader.Position()))
 		if err := reader.Finish(); err != nil {
@@ -424,8 +424,8 @@ func (s *session) failRead(call *readCall, err error) {
 // endReadBatch fails or retries the unresolved entries of batch.
 func (s *session) endReadBatch(batch *readBatch) {
 	delete(s.readBatches, batch.request.Tag)
-	if batch.omitted.Len() == 1 {
-		s.machine.RecordOmittedReader(batch.omitted.First(), batch.isProbe)
+	if omitted := cmp.Or(batch.outvoted, batch.late); omitted.Len() == 1 {
+		s.machine.RecordOmittedReader(omitted.First(), batch.isProbe)
 	}
 	s.failCanceledReads(batch.entries, batch.lastError)
 	var overdue []readEntry
