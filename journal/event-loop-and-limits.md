@@ -25,7 +25,7 @@ without small blocks' execution and the lookups. The smaller rows have 1 to 30 s
 | | Before | Prefetched maps | Also deliveries verified in the background |
 |---|---|---|---|
 | Leader | 3.7; 3.8; 3.9 | 3.0; 3.7; 3.2 | 3.5; 3.4; 2.9 |
-| Its admission and removal from the pool | 0.89; 0.91; 1.01 | 0.55; 0.64; 0.77 | 0.44; 0.49; 0.57 |
+| Its admission and removal from the pool | 0.89; 0.91; 1.01 | 0.55; 0.65; 0.77 | 0.44; 0.49; 0.57 |
 | Its selection of deliveries | 0.48; 0.31; 0.42 | 0.22; 0.43; 0.36 | 0.05; 0.07; 0.04 |
 | Follower | 2.4; 2.8; 1.6 | 1.4; 2.1; 1.5 | 2.1; 2.3; 1.8 |
 
