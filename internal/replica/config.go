@@ -67,6 +67,8 @@ type Options struct {
 	// MaxPendingBytes bounds the memory charged to unanswered client entries and
 	// forwarded requests. Past it, they get a retryable error.
 	MaxPendingBytes int
+	// RecentEventBytes bounds the events that stay in memory for late watches.
+	RecentEventBytes int
 	// TombstoneMemoryBytes, ParkedStepMemoryBytes and MinParallelBytes are those of ledger.Config.
 	TombstoneMemoryBytes  int
 	ParkedStepMemoryBytes int
@@ -83,5 +85,6 @@ func DefaultOptions() Options {
 		BlockInterval:    50 * time.Millisecond,
 		MaxBlockInterval: 250 * time.Millisecond,
 		MaxPendingBytes:  64 << 20,
+		RecentEventBytes: 8 << 20,
 	}
 }

@@ -117,7 +117,7 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 	}
 	r.core = core
 	committed := committedLedger{state, r.engine}
-	r.watches = watch.NewSet(r.loop, r.engine, state, r.engine.Channels(), r.store, r.isCopyingHistory)
+	r.watches = watch.NewSet(r.loop, r.engine, state, r.engine.Channels(), r.store, r.isCopyingHistory, config.Options.RecentEventBytes)
 	r.memoryGuard = memoryguard.New(r.loop, memoryguard.Config{
 		Ledger: state, ListLedgers: config.Keyring.RemainingLedgers,
 		MemoryBytes: config.Options.Detection.ReceiptMemoryBytes, FrameKind: FrameMemoryShortage,

@@ -17,6 +17,7 @@ import (
 const (
 	bufferMemoryDivisor = 32
 	maxPendingBytes     = 512 << 20
+	maxRecentEventBytes = 128 << 20
 	// The commits that await a compaction are up to two windows of 64 blocks.
 	minRecentCommitBytes, maxRecentCommitBytes = 128 << 20, 1 << 30
 	minExtraHeapBytes, maxExtraHeapBytes       = 8 << 20, 256 << 20
@@ -30,10 +31,10 @@ const (
 type memoryBudget struct {
 	// receiptBytes is three quarters of the memory.
 	receiptBytes int64
-	// pendingBytes is replica.Options.MaxPendingBytes, and recentCommitBytes is storage.Options.RecentBytes.
-	pendingBytes      int
-	recentCommitBytes int64
-	heap              heapsize.Policy
+	// These are MaxPendingBytes and RecentEventBytes of replica.Options, and RecentBytes of storage.Options.
+	pendingBytes, recentEventBytes int
+	recentCommitBytes              int64
+	heap                           heapsize.Policy
 }
 
 func newMemoryBudget(totalBytes int64, isSharedMachine bool) memoryBudget {
@@ -44,6 +45,7 @@ func newMemoryBudget(totalBytes int64, isSharedMachine bool) memoryBudget {
 	return memoryBudget{
 		receiptBytes:      totalBytes / 4 * 3,
 		pendingBytes:      max(int(min(bufferBytes, maxPendingBytes)), replica.DefaultOptions().MaxPendingBytes),
+		recentEventBytes:  max(int(min(bufferBytes, maxRecentEventBytes)), replica.DefaultOptions().RecentEventBytes),
 		recentCommitBytes: max(min(bufferBytes, maxRecentCommitBytes), minRecentCommitBytes),
 		heap:              heapsize.Policy{Interval: interval, MaxExtraBytes: max(min(bufferBytes, maxExtraHeapBytes), minExtraHeapBytes)},
 	}

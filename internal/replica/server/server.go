@@ -209,6 +209,7 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	replicaConfig.ConfirmedTime = &clockFile.confirmedTime
 	replicaConfig.GetIdleCPURatio = s.tuner.GetIdleCPURatio
 	replicaConfig.Options.Detection.ReceiptMemoryBytes, replicaConfig.Options.MaxPendingBytes = memory.receiptBytes, memory.pendingBytes
+	replicaConfig.Options.RecentEventBytes = memory.recentEventBytes
 	replicaConfig.CheckStorage = newDiskSpaceMonitor(checkDiskSpace, config.DataDirectory, config.getArchiveDirectory()).pollShortage
 	replicaConfig.IsDiskCongested = func() bool { return disk.isCongested(time.Now()) }
 	_, _ = rand.Read(replicaConfig.Seed[:]) // crypto/rand.Read never returns an error.

@@ -14,10 +14,9 @@ import (
 
 const (
 	// Recent blocks answer the watches that arrive after their decision, as all do that a client moves from a failed
-	// replica. A block stays for recentDuration within maxRecentEventBytes, and longer while all take less than quietEventBytes.
-	recentDuration      = 3 * time.Second
-	maxRecentEventBytes = 128 << 20
-	quietEventBytes     = 1 << 20
+	// replica. A block stays for recentDuration within maxRecentBytes, and longer while all take less than quietEventBytes.
+	recentDuration  = 3 * time.Second
+	quietEventBytes = 1 << 20
 	// recentBlockOverheadBytes is charged for each block besides its events.
 	recentBlockOverheadBytes = 16 << 10
 	// maxLookupBatch bounds the heights, and the searches, of one background task.
@@ -26,8 +25,8 @@ const (
 
 // outcomeLookups finds the events of decisions that precede their watches.
 type outcomeLookups struct {
-	recent           []*blockdata.Events
-	recentEventBytes int
+	recent                           []*blockdata.Events
+	recentEventBytes, maxRecentBytes int
 	// byHeight holds the watches whose decision's height is known, in ascending order.
 	byHeight []heightLookup
 	// searches holds the watches whose decision, if any, only the archive has.
@@ -63,7 +62,7 @@ func measureEvents(events *blockdata.Events) int {
 func (l *outcomeLookups) cacheBlock(events *blockdata.Events) {
 	l.recent, l.recentEventBytes = append(l.recent, events), l.recentEventBytes+measureEvents(events)
 	minTime := events.Certified.Header.Time.Add(-recentDuration)
-	for l.recentEventBytes > maxRecentEventBytes || l.recentEventBytes > quietEventBytes && l.recent[0].Certified.Header.Time < minTime {
+	for l.recentEventBytes > l.maxRecentBytes || l.recentEventBytes > quietEventBytes && l.recent[0].Certified.Header.Time < minTime {
 		l.recentEventBytes -= measureEvents(l.recent[0])
 		l.recent[0], l.recent = nil, l.recent[1:]
 	}

@@ -60,12 +60,12 @@ func TestSweepFreesTheLookupsOfEndedWatches(t *testing.T) {
 }
 
 func TestRecentBlocksAreBoundedByAgeAndSize(t *testing.T) {
-	const blockInterval = 10 * time.Millisecond
+	const blockInterval, maxRecentBytes = 10 * time.Millisecond, 128 << 20
 	for eventBytes, expectedCount := range map[int]int{
 		64 << 10:                         int(recentDuration/blockInterval) + 1,
-		8<<20 - recentBlockOverheadBytes: maxRecentEventBytes / (8 << 20),
+		8<<20 - recentBlockOverheadBytes: maxRecentBytes / (8 << 20),
 	} {
-		var lookups outcomeLookups
+		lookups := outcomeLookups{maxRecentBytes: maxRecentBytes}
 		events := blockdata.Events{Encoded: make([]byte, eventBytes)}
 		for range 1000 {
 			events.Certified.Header.Time = events.Certified.Header.Time.Add(blockInterval)

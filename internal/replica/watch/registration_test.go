@@ -28,7 +28,7 @@ type registrationFixture struct {
 
 func startRegistrationWatch(state *fakeState, settledHeight uint64) registrationFixture {
 	f := registrationFixture{host: looptest.NewHost(), client: looptest.NewClient(session.Client{}, 1<<20)}
-	f.Set = NewSet(f.host.Loop, state, state, state, state.Store, func() bool { return false })
+	f.Set = NewSet(f.host.Loop, state, state, state, state.Store, func() bool { return false }, 1<<20)
 	f.HandleWatches(f.client.Reply.Session, []*api.Watch{
 		{OrderId: watchedID[:], IsRegistration: true, Destination: destinationLedger, SettledHeight: settledHeight},
 	})

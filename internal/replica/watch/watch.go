@@ -67,10 +67,11 @@ type Set struct {
 
 type watchesByID = idmap.Map[*watch]
 
-// NewSet returns an empty Set.
-func NewSet(loop *eventloop.Loop, engine Engine, state Ledger, channels Channels, store archive.Store, isCopyingHistory func() bool) *Set {
+// NewSet returns an empty Set, which caches up to maxRecentBytes of events.
+func NewSet(loop *eventloop.Loop, engine Engine, state Ledger, channels Channels, store archive.Store, isCopyingHistory func() bool, maxRecentBytes int) *Set {
 	return &Set{
 		loop: loop, engine: engine, ledger: state, channels: channels, store: store, isCopyingHistory: isCopyingHistory,
+		lookups: outcomeLookups{maxRecentBytes: maxRecentBytes},
 	}
 }
 

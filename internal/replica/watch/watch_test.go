@@ -68,7 +68,7 @@ func (s *fakeState) FindDecision(receipt.OrderID) (uint64, state.DecisionState) 
 // startWatch watches the zero ID, whose deadline is 0.
 func startWatch(state *fakeState) (*Set, *looptest.Host, *looptest.Client) {
 	host, client := looptest.NewHost(), looptest.NewClient(session.Client{}, 1<<20)
-	set := NewSet(host.Loop, state, state, state, state, func() bool { return state.isCopying })
+	set := NewSet(host.Loop, state, state, state, state, func() bool { return state.isCopying }, 1<<20)
 	set.HandleWatches(client.Reply.Session, []*api.Watch{{OrderId: make([]byte, len(receipt.OrderID{}))}})
 	set.readNewWatches()
 	return set, host, client
