@@ -53,7 +53,8 @@ These were found by calculation, and no run shows a failure with the old values.
 | Log segment | 32 MiB | A rollover twice a second, each copying the window | 128 MiB |
 | Heap headroom | The live heap | | Up to 256 MiB more, for a collection every 4 s |
 
-A replica with `shared_machine` keeps the first two and its heap policy, so 160 of them have the same bounds on those.
+A replica with `shared_machine` keeps the first two and its heap policy. At first it also got the larger cache of events. 40 ledgers on 32 cores with 20 million receipts, at 55,000/s offered,
+then peaked at 44.1, 47.2 and 45.2 GiB, against 35.7, 35.8 and 37.2 before the window, the partitions and these changes. Its cache is now 8 MiB.
 
 These suffice at 500,000/s: gRPC's windows (4 MiB and 16 MiB, at least 130 MB/s at 30 ms), a channel's window (8 MiB against about 3 MB in flight), the query budget
 (reads take 5% of a core), and the grouped decisions (8 million against 4). Backpressure starts at an outbox of 2 MiB, which the busiest pair may reach, but only limits senders whose
@@ -72,7 +73,9 @@ The archive's encoder was partly reading from the log, so it had a backlog.
 | Compressed proposals | Not built. Sending cost about 8 ns per byte on that cluster, and compression costs 2.4 ns for a third of three copies: 2 to 4% of the leader, and a loss on a real network card. |
 | Followers forward thirds of a block | Not built. It saves the leader about 10%, but each block would wait for the slowest follower, and machines with 50% of steal time are common. |
 | Replicas take turns encoding the archive | Not built. Each would still verify every frame, a quarter of the work, and receive it. That leaves about 5%, for a protocol between the stores. |
-| Postponing the archive while the CPUs are busy | Not built. It would raise the rate of a short run by borrowing from the time after it. |
+| **Postponing the archive while the machine is saturated** | Chosen, after a 10-minute run showed 0.70 to 0.83 cores for it on each replica, 16 to 20% of all. It is meant for peaks, and for draining the backlog of a failover. **It saves nothing in the long run:** a run that saturates a replica for less than 16 GiB of log ends with that work undone. The gain is not measured. |
+| Prefetching in the archive's encoder | Not built. Cache misses in its reference tables are a quarter of its time, or 4% of the replica's, and only a part can be known ahead. |
+| No archive while the log fills half of the retention size | Not built. In that run, the log and the archive together had about 1 GB, so files were pruned soon after their encoding. Such a rule would help only a benchmark. |
 
 ## Wrong guesses
 

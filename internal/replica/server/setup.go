@@ -97,6 +97,12 @@ func (c Config) StorageOptions(genesis *proof.Manifest) storage.Options {
 	}
 }
 
+// A saturated machine leaves up to maxDeferredLogBytes of log unencoded, which is minutes of the highest rate, and at most this fraction of its free space.
+const (
+	maxDeferredLogBytes = 16 << 30
+	deferredLogDivisor  = 4
+)
+
 // buildServingOptions adds to StorageOptions what the maintenance of a running replica needs.
 func (c Config) buildServingOptions(ctx context.Context, genesis *proof.Manifest, logger *slog.Logger, tuner *sharedmachine.Tuner, disk *syncMonitor) storage.Options {
 	options := c.StorageOptions(genesis)
@@ -114,6 +120,13 @@ func (c Config) buildServingOptions(ctx context.Context, genesis *proof.Manifest
 	if !c.SharedMachine {
 		// A disk that cannot take the larger log becomes congested or leaves the CPUs idle, which turns compression on again.
 		options.SkipsCompression = func() bool { return isShortOfCPU(sharedmachine.BusyIdleRatio) && !disk.isCongested(time.Now()) }
+		options.GetDeferrableBytes = func() int64 {
+			freeBytes, _, err := measureDiskSpace(c.DataDirectory)
+			if err != nil || ctx.Err() != nil || !isShortOfCPU(sharedmachine.ShortageIdleRatio) {
+				return 0
+			}
+			return min(freeBytes/deferredLogDivisor, maxDeferredLogBytes)
+		}
 	}
 	return options
 }

@@ -66,7 +66,7 @@ func (s *Store) isObsolete(file finishedFile) bool {
 
 // encodeBatch adds the heights to the unfinished file, or starts one with them. It may only pause instead.
 func (s *Store) encodeBatch(firstHeight, endHeight uint64) (err error) {
-	if s.yieldsToLog(firstHeight) {
+	if s.yieldsToLog(firstHeight) || s.yieldsToBlocks(firstHeight) {
 		s.pauseTask(congestionPause)
 		return nil
 	}

@@ -18,6 +18,8 @@ const (
 	// A batch waits for a congested disk in steps of congestionPause, until its blocks are maxCongestionDelay old.
 	congestionPause    = 250 * time.Millisecond
 	maxCongestionDelay = 30 * time.Second
+	// minDeferredBytesPerSecond is the log rate whose encoding takes about a fifth of a core.
+	minDeferredBytesPerSecond = 16 << 20
 	// maxBatchPause bounds the delay of other tasks, and the blocks that collect in memory.
 	maxBatchPause = 2 * time.Second
 	// Within a frame, a shortPause after each stepBytes of work lets the event loop have the
@@ -76,6 +78,21 @@ func (s *Store) yieldsToLog(firstHeight uint64) bool {
 	defer s.mutex.Unlock()
 	latest := s.findSegmentBelow(s.active.endHeight())
 	return latest.lastTime-s.findSegment(firstHeight).firstTime < maxCongestionDelay.Microseconds()
+}
+
+// yieldsToBlocks reports whether the batch at firstHeight must leave the CPUs to new blocks. The log then absorbs a peak, and is
+// encoded after it. It takes at most half of the retention size that way, so that the history stays nearly as long.
+func (s *Store) yieldsToBlocks(firstHeight uint64) bool {
+	if s.options.GetDeferrableBytes == nil {
+		return false
+	}
+	s.mutex.Lock()
+	endHeight := s.active.endHeight()
+	backlogBytes := s.estimateLogBytes(firstHeight, endHeight)
+	duration := time.Duration(s.findSegmentBelow(endHeight).lastTime-s.findSegment(firstHeight).firstTime) * time.Microsecond
+	s.mutex.Unlock()
+	isBusy := float64(backlogBytes) >= minDeferredBytesPerSecond*duration.Seconds()
+	return isBusy && (s.options.RetentionBytes == 0 || backlogBytes < s.options.RetentionBytes/2) && backlogBytes < s.options.GetDeferrableBytes()
 }
 
 func (s *Store) pauseTask(duration time.Duration) {

@@ -166,3 +166,40 @@ func TestCompactionYieldsToACongestedDiskForABoundedTime(t *testing.T) {
 		t.Errorf("the archive file started after %v, expected %v", delay, expectedDelay)
 	}
 }
+
+func TestOnlyABusyLedgerDefersCompactionAndOnlyWithinItsLimits(t *testing.T) {
+	const blockBytes, blockCount, limitBytes = 4 << 10, 600, 1 << 20
+	for name, test := range map[string]struct {
+		blockInterval                   time.Duration
+		deferrableBytes, retentionBytes int64
+		isDeferred                      bool
+	}{
+		"busy":           {10 * time.Microsecond, limitBytes, 0, true},
+		"retention size": {10 * time.Microsecond, 100 * limitBytes, 2 * limitBytes, true},
+		"idle CPUs":      {10 * time.Microsecond, 0, 0, false},
+		"quiet":          {time.Second, limitBytes, 0, false},
+	} {
+		var store *storage.Store
+		directory, options, startBytes := memfs.New(1), streamingCompaction, int64(0)
+		commitNext := func() {
+			height := store.CommittedHeight() + 1
+			if startBytes == 0 && len(listFiles(t, directory, ".archive.tmp")) > 0 {
+				startBytes = store.ArchiveBytes()
+			}
+			if height <= blockCount {
+				store.AppendBlock(height, makeCompressibleBytes(height, blockBytes), nil)
+				store.AppendCommit(height, int64(height)*test.blockInterval.Microseconds(), nil, nil, nil)
+			}
+		}
+		options.RetentionBytes, options.Sleep = test.retentionBytes, func(time.Duration) { commitNext() }
+		options.GetDeferrableBytes = func() int64 { return test.deferrableBytes * int64(min(blockCount-store.CommittedHeight(), 1)) }
+		store = createStore(t, directory, options)
+		for store.CommittedHeight() < blockCount {
+			commitNext()
+			runTasks(store)
+		}
+		if startBytes == 0 || startBytes > limitBytes*9/8 || (startBytes >= limitBytes) != test.isDeferred {
+			t.Errorf("%s: the archive file started at %d bytes of log, expected a deferral to %d: %t", name, startBytes, limitBytes, test.isDeferred)
+		}
+	}
+}
