@@ -37,7 +37,7 @@ const (
 const (
 	// MaxHistoryReceipts bounds HistoryQuery.ReceiptIDs.
 	MaxHistoryReceipts = 256
-	// HoldingsRangeSize is the number of table slots that one HoldingsQuery scans.
+	// HoldingsRangeSize is the number of table slots that one HoldingsQuery for all IDs scans.
 	HoldingsRangeSize = 1 << 15
 )
 
@@ -121,7 +121,9 @@ type ArchivedEvent struct {
 // table, whose layout is the same on all replicas.
 type HoldingsQuery struct {
 	OwnerAccess
-	RangeIndex uint32 `json:"range_index"`
+	// RangeIndex counts ranges of Window.HoldingsRangeSlots slots.
+	RangeIndex uint32   `json:"range_index"`
+	Window     IDWindow `json:"window,omitzero"`
 	// AsHolder selects the receipts that are locked to Owner instead.
 	AsHolder bool `json:"as_holder,omitempty"`
 	// MinHeight makes a replica with a lower committed height refuse the query.

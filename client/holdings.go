@@ -2,10 +2,10 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -62,36 +62,60 @@ func (c *Client) ListVisibleLedgers(ctx context.Context, owner Owner) label.Set 
 // the ledgers that did not answer. A receipt that moves among them during the call
 // is listed once. An ID is listed twice only if a dishonest ledger has copied it.
 // Like Read, it returns its results also with ErrTaintUnverified.
+// It holds the whole list in memory; ListHoldingsPart does not.
 func (c *Client) ListHoldings(ctx context.Context, owner Owner, ledgers label.Set) (views []*message.ReceiptView, unavailable label.Set, err error) {
+	part, err := c.ListHoldingsPart(ctx, owner, ledgers, api.ListCursor{}, 0)
+	return part.Receipts, part.Cursor.Unavailable, err
+}
+
+// HoldingsPart has the receipts in one window of IDs.
+type HoldingsPart struct {
+	// Receipts are ordered by ID, and follow those of the earlier parts. They can be none.
+	Receipts []*message.ReceiptView
+	// Cursor selects this part again. Its Unavailable has the ledgers that did not answer for this part or an earlier one.
+	Cursor api.ListCursor
+	// Next selects the following part, and is nil after the last.
+	Next *api.ListCursor
+}
+
+// ListHoldingsPart is ListHoldings for the part at cursor, which has at most about maxCount receipts; 0 is no limit.
+// Holdings of up to maxCount receipts are one part. Each part shows its own point in time, so a receipt that is
+// held throughout is in exactly one part, but a merge or a split meanwhile can show both its inputs and its outputs, or neither.
+func (c *Client) ListHoldingsPart(ctx context.Context, owner Owner, ledgers label.Set, cursor api.ListCursor, maxCount int) (HoldingsPart, error) {
+	if window := cursor.Window; maxCount < 0 || window.End != 0 && window.End <= window.Start {
+		return HoldingsPart{}, fmt.Errorf("%w: maxCount is %d and the cursor's window is %v, expected no negative count or empty window", ErrInvalidRequest, maxCount, window)
+	}
 	c.startFaultMonitor()
-	views, errs := listing.ListReceipts(ctx, holdingsSource{c, owner}, ledgers)
+	newSource := func(window *listing.Window) listing.Source[*message.ReceiptView] {
+		return holdingsSource{c, owner, window}
+	}
+	part := listing.ListPart(ctx, newSource, ledgers, cursor, maxCount)
 	failures := ledgerErrors{}
-	for ledger := range ledgers.All() {
-		if errs[ledger] != nil {
-			unavailable.Add(ledger)
-			failures[ledger] = errs[ledger]
+	for ledger := range part.Cursor.Unavailable.Intersect(ledgers).All() {
+		if err := part.Errors[ledger]; !errors.Is(err, listing.ErrLimitExceeded) && !errors.Is(err, listing.ErrSkipped) {
+			failures[ledger] = err
 		}
 	}
-	maps.DeleteFunc(failures, func(_ label.LedgerID, err error) bool { return errors.Is(err, listing.ErrLimitExceeded) })
-	if err := c.selectFatalError(owner, failures, unavailable == ledgers); err != nil {
-		return nil, label.Set{}, err
+	if err := c.selectFatalError(owner, failures, part.Cursor.Unavailable == ledgers); err != nil {
+		return HoldingsPart{}, err
 	}
 	var controllers label.Set
-	for _, view := range views {
+	for _, view := range part.Values {
 		controllers.Add(view.State.Controller)
 	}
-	err = c.waitForTaint(ctx, controllers)
+	err := c.waitForTaint(ctx, controllers)
 	unreported := c.listUnreportedLedgers()
-	for _, view := range views {
+	for _, view := range part.Values {
 		c.faults.completeView(view, unreported, err)
 	}
-	return views, unavailable, err
+	return HoldingsPart{part.Values, part.Cursor, part.Next}, err
 }
 
 // holdingsSource implements listing.Source with the queries that an owner may make.
 type holdingsSource struct {
 	*Client
-	owner Owner
+	owner  Owner
+	window *listing.Window
 }
 
 func (s holdingsSource) GetHeight(ctx context.Context, ledger label.LedgerID) (uint64, error) {
@@ -99,7 +123,7 @@ func (s holdingsSource) GetHeight(ctx context.Context, ledger label.LedgerID) (u
 }
 
 func (s holdingsSource) SelectReceipt(ledger label.LedgerID, view *message.ReceiptView) (*message.ReceiptView, bool) {
-	return view, s.owner.selectsState(&view.State) && checkView(ledger, view) == nil
+	return view, s.window.Contains(view.State.ID) && s.owner.selectsState(&view.State) && checkView(ledger, view) == nil
 }
 
 func (s holdingsSource) ReadEvents(ctx context.Context, ledger label.LedgerID, afterHeight, maxHeight uint64, visit func(uint64, *message.Event)) (uint64, error) {
@@ -113,13 +137,21 @@ func (s holdingsSource) ReadEvents(ctx context.Context, ledger label.LedgerID, a
 }
 
 func (s holdingsSource) ScanRange(ctx context.Context, ledger label.LedgerID, minHeight uint64, rangeIndex uint32, visit func(*message.ReceiptView)) (bool, error) {
-	ctx, cancel := s.newPageContext(ctx, ledger)
-	defer cancel()
-	query := api.HoldingsQuery{OwnerAccess: s.proveAccess(s.owner, ledger), RangeIndex: rangeIndex, MinHeight: minHeight, AsHolder: s.owner.AsHolder}
-	ids, isLastRange, err := s.listCandidates(ctx, ledger, query)
+	query := api.HoldingsQuery{OwnerAccess: s.proveAccess(s.owner, ledger), RangeIndex: rangeIndex, MinHeight: minHeight, AsHolder: s.owner.AsHolder, Window: s.window.IDWindow}
+	ids, honestCount, isLastRange, err := s.listCandidates(ctx, ledger, query)
+	if err == nil {
+		err = s.window.AddReceipts(ctx, ledger, honestCount)
+	}
+	if err == nil && !isLastRange {
+		err = s.window.CheckSample(ledger, func(sample api.IDWindow, limit int) (int, error) {
+			return s.countCandidates(ctx, ledger, query, sample, limit)
+		})
+	}
 	if err != nil {
 		return false, err
 	}
+	ctx, cancel := s.newPageContext(ctx, ledger)
+	defer cancel()
 	views, err := listing.ReadKeys(ctx, s, ledger, ids)
 	for index := range views {
 		visit(&views[index])
@@ -127,22 +159,45 @@ func (s holdingsSource) ScanRange(ctx context.Context, ledger label.LedgerID, mi
 	return isLastRange, err
 }
 
+// countCandidates repeats query for all ranges of window, and stops once the count exceeds limit.
+func (c *Client) countCandidates(ctx context.Context, ledger label.LedgerID, query api.HoldingsQuery, window api.IDWindow, limit int) (count int, _ error) {
+	query.Window = window
+	for query.RangeIndex = 0; ; query.RangeIndex++ {
+		_, honestCount, isLastRange, err := c.listCandidates(ctx, ledger, query)
+		count += honestCount
+		if err := cmp.Or(err, listing.CheckRangeIndex(ledger, query.RangeIndex)); err != nil || isLastRange || count > limit {
+			return count, err
+		}
+	}
+}
+
 // listCandidates returns the union of the IDs that a quorum lists in one range.
 // A quorum includes an honest replica that is not behind. A lying one can add
-// IDs, which the read removes.
-func (c *Client) listCandidates(ctx context.Context, ledger label.LedgerID, query api.HoldingsQuery) (ids []receipt.ID, isLastRange bool, err error) {
+// IDs, which the read removes. An honest one has listed at least honestCount.
+func (c *Client) listCandidates(ctx context.Context, ledger label.LedgerID, query api.HoldingsQuery) (ids []receipt.ID, honestCount int, isLastRange bool, err error) {
+	ctx, cancel := c.newPageContext(ctx, ledger)
+	defer cancel()
 	claims := map[bool]tracking.ReplicaSet{}
 	// The answers are usually equal, so each distinct one is decoded once.
-	claimOfAnswer := map[string]bool{}
+	type answerSummary struct {
+		isLastRange bool
+		idCount     int
+	}
+	summaries := map[string]answerSummary{}
+	var idCounts [proof.ReplicaCount]int
 	err = c.collectAnswers(ctx, ledger, api.QueryHoldings, encodeQuery(query), proof.QuorumSize, nextReplicaDelay, func(replicaIndex uint8, answer []byte) (err error) {
-		claim, isDecoded := claimOfAnswer[string(answer)]
+		summary, isDecoded := summaries[string(answer)]
 		if !isDecoded {
-			ids, claim, err = appendListedIDs(ids, answer)
+			previousCount := len(ids)
+			ids, summary.isLastRange, err = appendListedIDs(ids, answer, int(query.Window.HoldingsRangeSlots()))
 			if err != nil {
 				return err
 			}
-			claimOfAnswer[string(answer)] = claim
+			summary.idCount = len(ids) - previousCount
+			summaries[string(answer)] = summary
 		}
+		claim := summary.isLastRange
+		idCounts[replicaIndex] = summary.idCount
 		claims[claim] |= 1 << replicaIndex
 		isLastRange = claim
 		if !claims[claim].HasHonestReplica() {
@@ -153,23 +208,24 @@ func (c *Client) listCandidates(ctx context.Context, ledger label.LedgerID, quer
 		}
 		return nil
 	})
-	if len(claimOfAnswer) > 1 {
+	if len(summaries) > 1 {
 		slices.SortFunc(ids, func(a, b receipt.ID) int { return bytes.Compare(a[:], b[:]) })
 		ids = slices.Compact(ids)
 	}
-	return ids, isLastRange, err
+	slices.Sort(idCounts[:])
+	return ids, idCounts[len(idCounts)-2], isLastRange, err
 }
 
 // appendListedIDs decodes an api.HoldingsResult. After an error, ids is unchanged.
-func appendListedIDs(ids []receipt.ID, answer []byte) (_ []receipt.ID, isLastRange bool, err error) {
+func appendListedIDs(ids []receipt.ID, answer []byte, maxCount int) (_ []receipt.ID, isLastRange bool, err error) {
 	const idSize = len(receipt.ID{})
 	var result api.HoldingsResult
 	if err := boundedjson.Unmarshal(answer, &result); err != nil {
 		return ids, false, err
 	}
 	size := len(result.ReceiptIDs)
-	if size%idSize != 0 || size > api.HoldingsRangeSize*idSize {
-		return ids, false, fmt.Errorf("receipt_ids has %d bytes, expected at most %d IDs of %d bytes", size, api.HoldingsRangeSize, idSize)
+	if size%idSize != 0 || size > maxCount*idSize {
+		return ids, false, fmt.Errorf("receipt_ids has %d bytes, expected at most %d IDs of %d bytes", size, maxCount, idSize)
 	}
 	ids = slices.Grow(ids, size/idSize)
 	for id := range slices.Chunk(result.ReceiptIDs, idSize) {

@@ -10,3 +10,5 @@ than lists can still expire each other's cursors.
 An independent test then found that idle tokens' finished lists stayed for good, and expired an active token's cursors. Finished and idle lists are now evicted first.
 
 **Tests.** `TestListingsOfOneTokenExpireNoCursorOfAnother`, `TestFinishedOrAbandonedListingsExpireNoActiveCursor`.
+
+These tests went with the mechanism: a cursor [no longer needs a kept list](list-cursors.md).

@@ -85,7 +85,8 @@ func writeExposureJSON(output io.Writer, exposure *incident.Exposure) error {
 	fields := map[string]any{
 		"ledger": exposure.Ledger, "totals_by_kind": exposure.TotalsByKind, "totals_by_owner": exposure.TotalsByOwner, "failures": exposure.Failures,
 	}
-	return writeReceiptsJSON(output, fields, exposure.Receipts, func(chunk []incident.ExposedReceipt) []incident.ExposedReceipt { return chunk })
+	return writeReceiptsJSON(output, newSinglePart(exposure.Receipts),
+		func(chunk []incident.ExposedReceipt) []incident.ExposedReceipt { return chunk }, func() map[string]any { return fields })
 }
 
 func writeExposureTables(output io.Writer, manifest *proof.Manifest, exposure *incident.Exposure) error {

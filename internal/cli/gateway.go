@@ -23,9 +23,10 @@ import (
 )
 
 const (
-	gatewayHeaderTimeout   = 10 * time.Second
-	gatewayRequestTimeout  = 30 * time.Second // for the header and the body
-	gatewayIdleTimeout     = 2 * time.Minute
+	gatewayHeaderTimeout  = 10 * time.Second
+	gatewayRequestTimeout = 30 * time.Second // for the header and the body
+	// gatewayIdleTimeout outlasts the 10 minutes of some load balancers, which answer 502 if the gateway closes first.
+	gatewayIdleTimeout     = 11 * time.Minute
 	gatewayShutdownTimeout = 5 * time.Second
 )
 
@@ -42,9 +43,11 @@ func newGatewayCommand(env *environment) *cobra.Command {
 	tokenFile := flags.String("token-file", "", "`file` with the bearer token, created if missing (default: gateway/token in the profile)")
 	certificateFile := flags.String("tls-certificate", "", "PEM `file` with the server's certificate chain")
 	keyFile := flags.String("tls-key", "", "PEM `file` with the server's private key")
+	pathPrefix := flags.String("path-prefix", "", "`path` under which a reverse proxy serves the gateway, if the proxy does not remove it")
 	command.MarkFlagsRequiredTogether("tls-certificate", "tls-key")
 	command.AddCommand(newTokenCommand(env), newGatewayPruneCommand(env))
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		heapsize.ApplyMemoryLimit()
 		prepareServiceHeap()
 		requestLog := env.stderr // It has its own queue, which counts dropped requests.
 		env.startServiceLog()
@@ -71,7 +74,7 @@ func newGatewayCommand(env *environment) *cobra.Command {
 			return err
 		}
 		handler, closeHandler := gateway.NewHandler(s.client, s.profile, token, requestLog)
-		return errors.Join(serveGateway(command.Context(), listener, handler), closeHandler())
+		return errors.Join(serveGateway(command.Context(), listener, gateway.WithPathPrefix(handler, *pathPrefix)), closeHandler())
 	}
 	return command
 }
@@ -79,11 +82,11 @@ func newGatewayCommand(env *environment) *cobra.Command {
 // prepareServiceHeap lets a small, busy heap grow far between collections, and a large one by less than the runtime would. Each collection
 // of a gateway scans the stacks of all requests in progress (journal/client-cost.md); an auditor's tables have no pointers.
 func prepareServiceHeap() {
-	const maxExtraBytes, hugeHeapBytes = 512 << 20, 2 << 30
+	const maxExtraBytes, hugeHeapBytes, hugeHeapDivisor = 512 << 20, 2 << 30, 4
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	offheap.AdviseHugeHeap(hugeHeapBytes)
+	offheap.AdviseHugeHeap(int(min(hugeHeapBytes, heapsize.ReadUsableBytes()/hugeHeapDivisor)))
 	heapsize.ApplyPolicy(heapsize.Policy{Interval: time.Second, MaxExtraBytes: maxExtraBytes})
 }
 

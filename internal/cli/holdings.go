@@ -8,17 +8,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"math/big"
-	"slices"
+	"iter"
 	"sync"
+	"time"
 
 	"github.com/shopspring/decimal"
 	"github.com/spf13/cobra"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 )
 
@@ -38,65 +39,117 @@ func newHoldingsCommand(env *environment) *cobra.Command {
 			return err
 		}
 		owner.AsHolder = *holderName != ""
-		views, unavailable, err := s.client.ListHoldings(ctx, owner, ledgers)
-		fields := map[string]any{"ledgers": ledgers, "unavailable_ledgers": unavailable}
+		fields := map[string]any{"ledgers": ledgers}
 		if ledger == "" && ledgers.Len() < s.client.Keyring().RemainingLedgers().Len() {
 			env.printProgress("Only %s is listed: other ledgers need the owner's key or an auditor certificate.", display.DescribeLedgers(s.client.Manifest(), ledgers))
 		}
-		if retired := s.client.Keyring().RetiredLedgers(); !retired.IsEmpty() {
-			fields["retired_ledgers"] = retired
-			fmt.Fprintln(env.stderr, display.DescribeRetiredHoldings(s.client.Manifest(), retired))
-		}
-		if errors.Is(err, client.ErrTaintUnverified) {
-			fields["taint_unverified"] = true
-			env.printProgress("Warning: %v", err)
-		} else if err != nil {
-			return err
-		} else if display.HasUnverifiedTaint(views) {
-			fields["taint_unverified"] = true
-			fmt.Fprintln(env.stderr, display.TaintUnverifiedNotice)
-		}
+		timeout, _ := command.Flags().GetDuration("timeout") // setSessionAction has added it.
+		parts := &holdingsReader{client: s.client, owner: owner, ledgers: ledgers, timeout: timeout}
 		output := bufio.NewWriter(env.stdout)
-		if env.jsonOutput {
-			err = writeReceiptsJSON(output, fields, views, display.NewReceipts)
+		// The reader of the output may be slow, so each part has its own timeout.
+		if views := parts.readParts(command.Root().Context()); env.jsonOutput {
+			err = writeReceiptsJSON(output, views, display.NewReceipts, func() map[string]any { return parts.completeFields(fields) })
 		} else {
 			err = s.newDescriber().writeHoldings(output, views)
 		}
-		return cmp.Or(err, output.Flush(), s.checkCompleteness(unavailable))
-	})
-}
-
-func (d *describer) writeHoldings(output io.Writer, views []*message.ReceiptView) error {
-	const milligramsPerTonneExponent = 9
-	totals := kindTotals{quantities: map[string]*big.Int{}}
-	err := writeChunks(output, views, "\n", func(text *bytes.Buffer, chunk []*message.ReceiptView) error {
-		d.writeReceiptTable(text, chunk)
-		totals.addViews(chunk) // They are in the CPU's cache now.
-		return nil
-	})
-	fmt.Fprintf(output, "\nReceipts: %d\n", len(views))
-	for _, kind := range slices.Sorted(maps.Keys(totals.quantities)) {
-		fmt.Fprintf(output, "%s: %v t\n", escapeText(kind), decimal.NewFromBigInt(totals.quantities[kind], -milligramsPerTonneExponent))
-	}
-	return err
-}
-
-// kindTotals sums milligrams by kind. addViews is safe for concurrent use.
-type kindTotals struct {
-	mutex      sync.Mutex
-	quantities map[string]*big.Int
-}
-
-func (t *kindTotals) addViews(views []*message.ReceiptView) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	var quantity big.Int
-	for _, view := range views {
-		total := t.quantities[view.State.Kind]
-		if total == nil {
-			total = new(big.Int)
-			t.quantities[view.State.Kind] = total
+		err = cmp.Or(err, output.Flush())
+		if err != nil {
+			return err
 		}
-		total.Add(total, quantity.SetUint64(view.State.Backing.Total()))
+		if retired := s.client.Keyring().RetiredLedgers(); !retired.IsEmpty() {
+			fmt.Fprintln(env.stderr, display.DescribeRetiredHoldings(s.client.Manifest(), retired))
+		}
+		if parts.taintErr != nil {
+			env.printProgress("Warning: %v", parts.taintErr)
+		} else if parts.isTaintUnverified {
+			fmt.Fprintln(env.stderr, display.TaintUnverifiedNotice)
+		}
+		return s.checkCompleteness(parts.unavailable)
+	})
+}
+
+// maxHoldingsPartSize bounds the memory of a listing to about 300 MB.
+const maxHoldingsPartSize = 1 << 17
+
+// holdingsReader reads holdings in parts. Its last three fields cover the parts so far.
+type holdingsReader struct {
+	client  *client.Client
+	owner   client.Owner
+	ledgers label.Set
+	timeout time.Duration
+
+	unavailable       label.Set
+	isTaintUnverified bool
+	taintErr          error
+}
+
+// readParts reads each part while the caller handles the last. It ends after an error.
+func (r *holdingsReader) readParts(ctx context.Context) iter.Seq2[[]*message.ReceiptView, error] {
+	return func(yield func([]*message.ReceiptView, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		for waitForPart := r.startPart(ctx, api.ListCursor{}); waitForPart != nil; {
+			part, err := waitForPart()
+			waitForPart = nil
+			if part.Next != nil {
+				waitForPart = r.startPart(ctx, *part.Next)
+			}
+			if errors.Is(err, client.ErrTaintUnverified) {
+				r.taintErr, err = err, nil
+			}
+			r.isTaintUnverified = r.isTaintUnverified || r.taintErr != nil || display.HasUnverifiedTaint(part.Receipts)
+			r.unavailable = part.Cursor.Unavailable
+			if !yield(part.Receipts, err) {
+				return
+			}
+		}
 	}
+}
+
+func (r *holdingsReader) startPart(ctx context.Context, cursor api.ListCursor) (waitForPart func() (client.HoldingsPart, error)) {
+	waitForPart = sync.OnceValues(func() (client.HoldingsPart, error) {
+		ctx, cancel := context.WithTimeout(ctx, r.timeout)
+		defer cancel()
+		return r.client.ListHoldingsPart(ctx, r.owner, r.ledgers, cursor, maxHoldingsPartSize)
+	})
+	go func() { _, _ = waitForPart() }() // The caller gets the same results.
+	return waitForPart
+}
+
+func (r *holdingsReader) completeFields(fields map[string]any) map[string]any {
+	fields["unavailable_ledgers"] = r.unavailable
+	if retired := r.client.Keyring().RetiredLedgers(); !retired.IsEmpty() {
+		fields["retired_ledgers"] = retired
+	}
+	if r.isTaintUnverified {
+		fields["taint_unverified"] = true
+	}
+	return fields
+}
+
+func (d *describer) writeHoldings(output io.Writer, parts iter.Seq2[[]*message.ReceiptView, error]) error {
+	const milligramsPerTonneExponent = 9
+	sums, receiptCount := display.KindSums{}, 0
+	for views, err := range parts {
+		if err != nil {
+			return err
+		}
+		if receiptCount > 0 && len(views) > 0 {
+			fmt.Fprintln(output)
+		}
+		sums.AddReceipts(views)
+		receiptCount += len(views)
+		err = writeChunks(output, views, "\n", func(text *bytes.Buffer, chunk []*message.ReceiptView) error {
+			d.writeReceiptTable(text, chunk)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	fmt.Fprintf(output, "\nReceipts: %d\n", receiptCount)
+	for _, total := range sums.ListTotals() {
+		fmt.Fprintf(output, "%s: %v t\n", escapeText(total.Kind), decimal.RequireFromString(total.Quantity).Shift(-milligramsPerTonneExponent))
+	}
+	return nil
 }

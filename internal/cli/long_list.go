@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"iter"
 	"runtime"
 	"slices"
+	"strings"
 
 	json "github.com/goccy/go-json"
 	"golang.org/x/sync/errgroup"
@@ -37,19 +39,34 @@ func writeChunks[T any](output io.Writer, items []T, separator string, format fu
 	return nil
 }
 
-// writeReceiptsJSON writes one object with fields, which must not be empty, and
-// with the JSON forms of items as "receipts".
-func writeReceiptsJSON[T, Form any](output io.Writer, fields map[string]any, items []T, convert func(chunk []T) []Form) error {
-	object, err := json.Marshal(fields)
+// newSinglePart returns a list whose one part is items.
+func newSinglePart[T any](items []T) iter.Seq2[[]T, error] {
+	return func(yield func([]T, error) bool) { yield(items, nil) }
+}
+
+// writeReceiptsJSON writes one object with the JSON forms of all parts as "receipts", and then with
+// the result of getFields, which must not be empty. After an error the object is unfinished or absent.
+func writeReceiptsJSON[T, Form any](output io.Writer, parts iter.Seq2[[]T, error], convert func(chunk []T) []Form, getFields func() map[string]any) error {
+	const opening, separator = `{"receipts":[`, ",\n"
+	prefix := opening
+	for items, err := range parts {
+		if err == nil && len(items) > 0 {
+			fmt.Fprint(output, prefix)
+			prefix = separator
+			err = writeChunks(output, items, separator, func(text *bytes.Buffer, chunk []T) error {
+				array, err := json.Marshal(convert(chunk))
+				text.Write(bytes.Trim(array, "[]"))
+				return err
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	object, err := json.Marshal(getFields())
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(output, `%s,"receipts":[`, object[:len(object)-1])
-	err = writeChunks(output, items, ",\n", func(text *bytes.Buffer, chunk []T) error {
-		array, err := json.Marshal(convert(chunk))
-		text.Write(bytes.Trim(array, "[]"))
-		return err
-	})
-	fmt.Fprintln(output, "]}")
+	_, err = fmt.Fprintf(output, "%s],%s\n", strings.TrimSuffix(prefix, separator), object[1:])
 	return err
 }

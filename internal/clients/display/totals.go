@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+	"strings"
 
 	"github.com/tevora-clearing/tessera/message"
 )
@@ -21,49 +22,49 @@ type KindTotal struct {
 	FrozenQuantity string `json:"frozen_quantity"`
 }
 
-func isSuspect(view *message.ReceiptView) bool {
+// IsSuspect reports whether view is tainted or disputed.
+func IsSuspect(view *message.ReceiptView) bool {
 	return !view.TaintedBy.IsEmpty() || !view.Label.DisputedBy.IsEmpty()
 }
 
-// ListSuspectFirst returns the tainted or disputed ones of views, and then the others.
-func ListSuspectFirst(views []*message.ReceiptView) []*message.ReceiptView {
-	var suspect, others []*message.ReceiptView
-	for _, view := range views {
-		if isSuspect(view) {
-			suspect = append(suspect, view)
-		} else {
-			others = append(others, view)
-		}
-	}
-	return append(suspect, others...)
+// KindSums sums receipts by kind.
+type KindSums map[string]*kindSum
+
+type kindSum struct {
+	receiptCount, suspectCount   int
+	all, suspect, locked, frozen big.Int
 }
 
-// SumByKind returns the totals of views, ordered by kind. The result is never nil.
-func SumByKind(views []*message.ReceiptView) []KindTotal {
-	viewsByKind := map[string][]*message.ReceiptView{}
+// AddReceipts adds views to the sums.
+func (s KindSums) AddReceipts(views []*message.ReceiptView) {
+	var quantity big.Int
 	for _, view := range views {
-		viewsByKind[view.State.Kind] = append(viewsByKind[view.State.Kind], view)
-	}
-	totals := []KindTotal{}
-	for _, kind := range slices.Sorted(maps.Keys(viewsByKind)) {
-		total := KindTotal{Kind: kind, ReceiptCount: len(viewsByKind[kind])}
-		var sum, suspectSum, lockedSum, frozenSum, quantity big.Int
-		for _, view := range viewsByKind[kind] {
-			sum.Add(&sum, quantity.SetUint64(view.State.Backing.Total()))
-			if isSuspect(view) {
-				total.SuspectCount++
-				suspectSum.Add(&suspectSum, &quantity)
-			}
-			if view.State.Terms.HasLock() {
-				lockedSum.Add(&lockedSum, &quantity)
-			}
-			if view.State.Terms.HasFreeze() {
-				frozenSum.Add(&frozenSum, &quantity)
-			}
+		sum := s[view.State.Kind]
+		if sum == nil {
+			sum = new(kindSum)
+			s[strings.Clone(view.State.Kind)] = sum
 		}
-		total.Quantity, total.SuspectQuantity = sum.String(), suspectSum.String()
-		total.LockedQuantity, total.FrozenQuantity = lockedSum.String(), frozenSum.String()
-		totals = append(totals, total)
+		sum.receiptCount++
+		sum.all.Add(&sum.all, quantity.SetUint64(view.State.Backing.Total()))
+		if IsSuspect(view) {
+			sum.suspectCount++
+			sum.suspect.Add(&sum.suspect, &quantity)
+		}
+		if view.State.Terms.HasLock() {
+			sum.locked.Add(&sum.locked, &quantity)
+		}
+		if view.State.Terms.HasFreeze() {
+			sum.frozen.Add(&sum.frozen, &quantity)
+		}
+	}
+}
+
+// ListTotals returns the totals, ordered by kind. The result is never nil.
+func (s KindSums) ListTotals() []KindTotal {
+	totals := []KindTotal{}
+	for _, kind := range slices.Sorted(maps.Keys(s)) {
+		sum := s[kind]
+		totals = append(totals, KindTotal{kind, sum.receiptCount, sum.all.String(), sum.suspectCount, sum.suspect.String(), sum.locked.String(), sum.frozen.String()})
 	}
 	return totals
 }

@@ -21,7 +21,7 @@ import (
 const (
 	batchPath     = "/v1/batch"
 	maxBatchBytes = 256 << 20
-	// maxConcurrentBatches bounds the parsed files in memory, each of up to about 1 GB.
+	// maxConcurrentBatches bounds the files that compete for the ledgers.
 	maxConcurrentBatches = 4
 	batchFlushInterval   = 100 * time.Millisecond
 	batchBufferBytes     = 256 << 10
@@ -55,8 +55,10 @@ type batchCall struct {
 	gateway *gateway
 	// tradeTimeout runs from the start of each trade.
 	tradeTimeout time.Duration
-	trades       []*tradefile.Trade
-	locator      chainLocator
+	// maxRunningCount is at most maxRunningTrades.
+	maxRunningCount int
+	trades          []*tradefile.Trade
+	locator         chainLocator
 	// reusedKeys is the set of the trades that have ended with errKeyReused.
 	reusedKeys sync.Map
 }
@@ -71,7 +73,7 @@ func (g *gateway) parseBatch(request *http.Request) (any, error) {
 		return nil, err
 	}
 	batch := &batchCall{call: getCall(request), gateway: g, tradeTimeout: timeout}
-	batch.trades, err = parseTradeFile(request, batch.body)
+	err = batch.readTrades(request)
 	if err != nil {
 		return nil, err
 	}
@@ -87,6 +89,7 @@ func (b *batchCall) streamResponse(response http.ResponseWriter, request *http.R
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
 	response.Header().Set("Content-Type", "application/jsonl")
+	response.Header().Set("X-Accel-Buffering", "no") // Otherwise nginx holds the lines back.
 	controller, buffered := http.NewResponseController(response), bufio.NewWriterSize(response, batchBufferBytes)
 	flush := func() {
 		_ = controller.SetWriteDeadline(time.Now().Add(responseTimeout)) // If it fails, so do the writes.
@@ -97,7 +100,7 @@ func (b *batchCall) streamResponse(response http.ResponseWriter, request *http.R
 	}
 	ticker := time.NewTicker(batchFlushInterval)
 	defer ticker.Stop()
-	schedule := newBatchSchedule(b.trades, func(job batchJob) batchCompletion { return b.runJob(ctx, job) })
+	schedule := newBatchSchedule(b.trades, b.maxRunningCount, func(job batchJob) batchCompletion { return b.runJob(ctx, job) })
 	defer schedule.stopWorkers()
 	counts := map[string]int{client.Saved.String(): 0, client.Refused.String(): 0, client.Pending.String(): 0, outcomeSkipped: 0, outcomeError: 0}
 	for schedule.startReadyJobs(); schedule.runningCount > 0; schedule.startReadyJobs() {

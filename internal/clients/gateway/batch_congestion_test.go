@@ -12,7 +12,7 @@ func TestOnlyAFileWithQueuedTradesIsCongested(t *testing.T) {
 		for index := range trades {
 			trades[index] = new(tradefile.Trade)
 		}
-		schedule := newBatchSchedule(trades, func(job batchJob) batchCompletion { return batchCompletion{batchJob: job} })
+		schedule := newBatchSchedule(trades, maxRunningTrades, func(job batchJob) batchCompletion { return batchCompletion{batchJob: job} })
 		schedule.window.size = maxRunningTrades
 		schedule.startReadyJobs()
 		congestedCount := 0

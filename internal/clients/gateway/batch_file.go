@@ -2,12 +2,41 @@ package gateway
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 
+	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/spreadsheet"
 	"github.com/tevora-clearing/tessera/internal/clients/tradefile"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 )
+
+// readTrades reserves the memory of each step before it. The file's text is reserved already.
+func (b *batchCall) readTrades(request *http.Request) (err error) {
+	lineCount := int64(min(max(bytes.Count(b.body, []byte{'\n'}), bytes.Count(b.body, []byte{'\r'}))+1, tradefile.MaxTrades))
+	b.maxRunningCount = int(min(b.gateway.memory.bufferBytes/requestBytes, maxRunningTrades))
+	if err := b.reserveBytes(lineCount*tradeBytes + min(lineCount, int64(b.maxRunningCount))*requestBytes); err != nil {
+		return err
+	}
+	b.trades, err = parseTradeFile(request, b.body)
+	if err != nil {
+		return err
+	}
+	var furtherInputCount int64
+	for _, trade := range b.trades {
+		furtherInputCount += int64(max(trade.CountInputs()-1, 0))
+	}
+	return b.reserveBytes(furtherInputCount * tradeInputBytes)
+}
+
+// reserveBytes tells a file that can never fit from one that must wait for others.
+func (b *batchCall) reserveBytes(count int64) error {
+	if neededBytes, limit := count+b.memory.reservedBytes.Load(), b.memory.limit.limit; neededBytes > limit {
+		return fmt.Errorf("%w: it needs at least %d MiB of memory, and this gateway has %d MiB for requests; split it, or give the gateway more memory",
+			client.ErrInvalidFile, neededBytes>>20, limit>>20)
+	}
+	return b.memory.reserveBytes(count)
+}
 
 // parseTradeFile reads body as the parameters of request say, and checks every field.
 func parseTradeFile(request *http.Request, body []byte) ([]*tradefile.Trade, error) {

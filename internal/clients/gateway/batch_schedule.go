@@ -37,8 +37,8 @@ type batchSchedule struct {
 	window                    batchWindow
 }
 
-func newBatchSchedule(trades []*tradefile.Trade, run func(batchJob) batchCompletion) *batchSchedule {
-	capacity := min(len(trades), maxRunningTrades)
+func newBatchSchedule(trades []*tradefile.Trade, maxRunningCount int, run func(batchJob) batchCompletion) *batchSchedule {
+	capacity := min(len(trades), maxRunningCount)
 	s := &batchSchedule{
 		run: run, failedDependencies: map[*tradefile.Trade]*tradefile.Trade{}, exceedsSlots: len(trades) > capacity, window: newBatchWindow(time.Now()),
 		jobs: make(chan batchJob, capacity), completions: make(chan batchCompletion, capacity),
@@ -52,10 +52,10 @@ func newBatchSchedule(trades []*tradefile.Trade, run func(batchJob) batchComplet
 }
 
 func (s *batchSchedule) startReadyJobs() {
-	for len(s.ready) > 0 && s.runningCount < s.window.size {
+	for len(s.ready) > 0 && s.runningCount < min(s.window.size, cap(s.jobs)) {
 		trade := s.ready[len(s.ready)-1]
 		s.ready = s.ready[:len(s.ready)-1]
-		s.jobs <- batchJob{trade, s.failedDependencies[trade], s.exceedsSlots && s.runningCount >= maxRunningTrades/2}
+		s.jobs <- batchJob{trade, s.failedDependencies[trade], s.exceedsSlots && s.runningCount >= cap(s.jobs)/2}
 		s.runningCount++
 		if s.workerCount < s.runningCount {
 			s.workerCount++

@@ -56,7 +56,7 @@ func testTwoNamesOfOneReceipt(t *testing.T, f *fixture) {
 		file := formatTrade(op, op, fields)
 		id := f.requireResult(f.postBatch(file)[op], "SAVED").Receipts[0].ID
 		file += formatTrade("first", "transfer", formatSale(op+"#1", f.alice, f.bob)) + formatTrade("second", "transfer", formatSale(id, f.bob, f.carol))
-		ctx := context.WithValue(f.ctx, callKey{}, &call{body: []byte(file), wallet: f.wallet})
+		ctx := context.WithValue(f.ctx, callKey{}, &call{body: []byte(file), wallet: f.wallet, memory: f.memory.newReservation("")})
 		batch, err := f.parseBatch(httptest.NewRequestWithContext(ctx, http.MethodPost, batchPath, nil))
 		requireNoError(t, err)
 		if trades := batch.(*batchCall).trades; !slices.Contains(trades[1].Dependents, trades[2]) {

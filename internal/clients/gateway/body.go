@@ -27,6 +27,7 @@ var errBodyTimeout = errors.New("the body did not arrive in time")
 type countingReader struct {
 	source                  io.Reader
 	bufferedBytes           *sharedLimit
+	memory                  *memoryReservation
 	tokenName               string
 	readBytes, chargedBytes int64
 }
@@ -36,9 +37,12 @@ func (r *countingReader) Read(buffer []byte) (int, error) {
 	r.readBytes += int64(count)
 	if added := r.readBytes - uncountedBodyBytes - r.chargedBytes; added > 0 {
 		if _, isAcquired := r.bufferedBytes.tryAcquire(r.tokenName, added); !isAcquired {
-			return count, fmt.Errorf("%w: the limit is %d bytes of bodies in progress", client.ErrOverloaded, maxBufferedBytes)
+			return count, fmt.Errorf("%w: the limit is %d bytes of bodies in progress", client.ErrOverloaded, r.bufferedBytes.limit)
 		}
 		r.chargedBytes += added
+		if err := r.memory.reserveBytes(added * bodyBytesFactor); err != nil {
+			return count, err
+		}
 	}
 	return count, err
 }

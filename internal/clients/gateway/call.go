@@ -21,6 +21,9 @@ type call struct {
 	limits    TokenLimits
 	// wallet signs only with the keys that the token permits.
 	wallet *wallet.Wallet
+	// memory is released once the response is written.
+	memory     *memoryReservation
+	isBodyRead bool
 }
 
 type callKey struct{}
@@ -30,25 +33,35 @@ func getCall(request *http.Request) *call { return request.Context().Value(callK
 func getWallet(request *http.Request) *wallet.Wallet { return getCall(request).wallet }
 
 func (g *gateway) serveCall(methods map[string]endpoint, response http.ResponseWriter, request *http.Request) {
-	result, err := g.handleCall(methods, response, request)
+	current, err := g.authenticateRequest(request)
+	var result any
+	if err != nil {
+		current = nil
+	} else {
+		current.memory = g.memory.newReservation(current.tokenName)
+		defer current.memory.releaseBytes()
+		result, err = g.handleCall(current, methods, response, request)
+	}
 	if result == nil && err == nil {
 		return
 	}
 	// It fails only if the client has disconnected.
 	_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(responseTimeout))
-	if err != nil {
-		writeError(response, err)
-	} else {
+	switch {
+	case err == nil:
 		writeJSON(response, selectStatus(result), result)
+	case request.ContentLength == 0 || current != nil && current.isBodyRead:
+		writeError(response, err)
+	default:
+		if current != nil {
+			current.memory.releaseBytes()
+		}
+		writeEarlyError(response, request, err)
 	}
 }
 
 // handleCall returns a nil result and no error if it has streamed the response.
-func (g *gateway) handleCall(methods map[string]endpoint, response http.ResponseWriter, request *http.Request) (any, error) {
-	current, err := g.authenticateRequest(request)
-	if err != nil {
-		return nil, err
-	}
+func (g *gateway) handleCall(current *call, methods map[string]endpoint, response http.ResponseWriter, request *http.Request) (any, error) {
 	getLogLine(response).token = current.tokenName
 	target, err := selectEndpoint(methods, response, request)
 	timeout, timeoutError := parseDuration(request, "timeout", defaultTimeout)
@@ -60,9 +73,10 @@ func (g *gateway) handleCall(methods map[string]endpoint, response http.Response
 		bodyLimit = maxBatchBytes
 	}
 	// A request takes a slot only once it is complete, so stalled senders cannot use the slots up.
-	reader := countingReader{source: http.MaxBytesReader(response, request.Body, bodyLimit), bufferedBytes: g.bufferedBytes, tokenName: current.tokenName}
+	reader := countingReader{source: http.MaxBytesReader(response, request.Body, min(bodyLimit, g.bufferedBytes.limit)), bufferedBytes: g.bufferedBytes, memory: current.memory, tokenName: current.tokenName}
 	defer reader.releaseBytes()
 	current.body, err = reader.readAll()
+	current.isBodyRead = err == nil
 	if err := cmp.Or(current.limits.checkRevocation(), err); err != nil {
 		return nil, err
 	}
@@ -72,6 +86,9 @@ func (g *gateway) handleCall(methods map[string]endpoint, response http.Response
 		return nil, fmt.Errorf("%w: the limit is %d concurrent requests", client.ErrOverloaded, slots.limit)
 	}
 	defer slots.releaseAmount(current.tokenName, 1)
+	if err := current.memory.reserveBytes(requestBytes); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(context.WithValue(request.Context(), callKey{}, current), timeout)
 	defer cancel()
 	// Requests that wait for a ledger that is down may hold only half of the slots, so that those for other ledgers get one.

@@ -67,13 +67,25 @@ type errorDetails struct {
 	UnavailableLedgers label.Set `json:"unavailable_ledgers,omitzero"`
 }
 
-func writeError(response http.ResponseWriter, err error) {
+// prepareError sets the headers of the response to err, and returns its status and body.
+func prepareError(response http.ResponseWriter, err error) (status int, body []byte) {
 	status, details := describeError(err)
-	if status == http.StatusUnauthorized {
+	response.Header().Set("Content-Type", "application/json")
+	switch status {
+	case http.StatusUnauthorized:
 		response.Header().Set("WWW-Authenticate", "Bearer")
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		response.Header().Set("Retry-After", "1")
 	}
 	getLogLine(response).errorCode = details.Code
-	writeJSON(response, status, map[string]any{"error": details})
+	body, _ = json.Marshal(map[string]any{"error": details}) // None of its types can fail.
+	return status, append(body, '\n')
+}
+
+func writeError(response http.ResponseWriter, err error) {
+	status, body := prepareError(response, err)
+	response.WriteHeader(status)
+	_, _ = response.Write(body) // It fails only if the client has disconnected.
 }
 
 func selectStatus(result any) int {

@@ -61,14 +61,14 @@ func (g *gateway) listEndpoints() map[string]endpoint {
 		"GET /v1/receipts/{id}/proof":     {g.exportProof, mayRead, "ledger"},
 		"POST /v1/proofs/verify":          {g.verifyProof, mayRead, ""},
 		"GET /v1/warrants":                {g.findWarrant, mayAccessAllOwners, "number"},
-		"GET /v1/owners/{owner}/holdings": {g.listHoldings, mayRead, "ledger limit cursor suspect_first as_holder"},
+		"GET /v1/owners/{owner}/holdings": {g.listHoldings, mayRead, "ledger limit cursor suspect_first as_holder totals"},
 		"GET /v1/owners/{owner}/events":   {g.readFeed, mayRead, "ledger limit cursor wait as_holder"},
 
 		"GET /v1/network":                   {g.getNetwork, mayRead, ""},
 		"GET /v1/status":                    {g.getStatus, mayRead, "min_age"},
 		"GET /v1/incidents":                 {g.listIncidents, mayRead, ""},
 		"GET /v1/ledgers/{ledger}/evidence": {g.exportEvidence, mayRead, ""},
-		"GET /v1/ledgers/{ledger}/exposure": {g.getExposure, mayAccessAllOwners, "limit cursor"},
+		"GET /v1/ledgers/{ledger}/exposure": {g.getExposure, mayAccessAllOwners, "limit cursor totals"},
 		"POST /v1/evidence/verify":          {g.verifyEvidence, mayRead, ""},
 		"POST /v1/evidence/submit":          {g.submitEvidence, mayWrite, ""},
 		"GET /v1/reconciliation":            {g.getReconciliation, mayAccessAllOwners, ""},
@@ -77,7 +77,7 @@ func (g *gateway) listEndpoints() map[string]endpoint {
 
 // registerEndpoints routes by path alone, so that GET /v1/orders/sign is a wrong method and not an order ID.
 func (g *gateway) registerEndpoints(mux *http.ServeMux) {
-	paths := map[string]map[string]endpoint{"/v1/": nil}
+	paths := map[string]map[string]endpoint{"/v1": nil, "/v1/": nil}
 	for pattern, target := range g.listEndpoints() {
 		method, path, _ := strings.Cut(pattern, " ")
 		if paths[path] == nil {

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
-	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/internal/clients/orderstore"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+	"github.com/tevora-clearing/tessera/internal/common/heapsize"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -30,10 +30,7 @@ const (
 	// defaultTimeout outlasts an order's default deadline.
 	defaultTimeout = client.DefaultLifetime + 15*time.Second
 	maxTimeout     = 5 * time.Minute
-	// Limits of the lists that are kept while a client pages through them.
-	maxHistorySnapshots  = 64
-	maxHoldingsSnapshots = 16
-	maxExposureSnapshots = 4
+	consolePage    = "console/index.html"
 )
 
 //go:embed console openapi.yaml
@@ -53,9 +50,8 @@ type gateway struct {
 	settler       *settler
 	metrics       *metrics
 	readiness     readinessCache
-	histories     snapshotCache[summarizedHistory]
-	holdings      snapshotCache[holdingsList]
-	exposures     snapshotCache[incident.Exposure]
+	memory        memoryBudget
+	lists         listCache
 }
 
 // NewOrderStore returns the store of the gateways of profile.
@@ -75,18 +71,20 @@ func NewHandler(connection *client.Client, profile identity.Profile, token strin
 		log.waitUntilWritten()
 		return g.settler.store.Close()
 	}
+	securityPolicy := buildSecurityPolicy()
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		header := response.Header()
-		header.Set("Content-Security-Policy", "default-src 'self'; img-src 'self' data:; frame-ancestors 'none'; form-action 'none'; base-uri 'none'")
+		header.Set("Content-Security-Policy", securityPolicy)
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Cache-Control", "no-store")
+		normalizeRoot(request)
 		log.observeRequest(mux, response, request)
 	}), closeHandler
 }
 
 func newGateway(ctx context.Context, connection *client.Client, profile identity.Profile, token string) *gateway {
 	locator, metrics := client.NewLocator(connection), newMetrics(connection)
-	store := NewOrderStore(profile)
+	store, memory := NewOrderStore(profile), newMemoryBudget(heapsize.ReadUsableBytes())
 	store.IsOrderRecorded = func(id receipt.OrderID) bool {
 		lookupContext, cancel := context.WithTimeout(ctx, earlierOutcomeTimeout)
 		defer cancel()
@@ -100,14 +98,13 @@ func newGateway(ctx context.Context, connection *client.Client, profile identity
 			ctx: ctx, client: connection, locator: locator, metrics: metrics, watchSlots: make(chan struct{}, maxWatchedOrders), watchedOrders: new(sync.Map),
 			store: store, version1: findVersion1Directory(profile),
 		},
-		bufferedBytes: newSharedLimit(maxBufferedBytes),
-		readSlots:     newSharedLimit(maxConcurrentReads),
-		writeSlots:    newSharedLimit(maxConcurrentWrites),
+		bufferedBytes: newSharedLimit(min(memory.bufferBytes, maxBufferedBytes)),
+		readSlots:     memory.newSlots(maxConcurrentReads),
+		writeSlots:    memory.newSlots(maxConcurrentWrites),
 		batchSlots:    newSharedLimit(maxConcurrentBatches),
-		feedSlots:     newSharedLimit(maxConcurrentFeeds),
-		histories:     snapshotCache[summarizedHistory]{limit: maxHistorySnapshots},
-		holdings:      snapshotCache[holdingsList]{limit: maxHoldingsSnapshots},
-		exposures:     snapshotCache[incident.Exposure]{limit: maxExposureSnapshots},
+		feedSlots:     memory.newSlots(maxConcurrentFeeds),
+		memory:        memory,
+		lists:         listCache{maxBytes: min(memory.bufferBytes, maxBufferedBytes)},
 	}
 }
 
@@ -116,10 +113,12 @@ func (g *gateway) newMux() *http.ServeMux {
 	g.registerEndpoints(mux)
 	mux.Handle("GET /metrics", g.newMetricsHandler())
 	mux.HandleFunc("GET /ready", g.serveReadiness)
+	mux.Handle("GET /console", redirectRelatively("./"))
+	mux.Handle("GET /console/{$}", redirectRelatively("../"))
 	mux.Handle("GET /console/", http.FileServerFS(assets))
 	mux.Handle("GET /openapi.yaml", http.FileServerFS(assets))
 	mux.HandleFunc("GET /{$}", func(response http.ResponseWriter, request *http.Request) {
-		http.ServeFileFS(response, request, assets, "console/index.html")
+		http.ServeFileFS(response, request, assets, consolePage)
 	})
 	return mux
 }

@@ -105,7 +105,7 @@ func TestResponsesWithoutReplicas(t *testing.T) {
 		{"GET /v1/keys?cursor=LTE", "token", "", 400, "next_cursor"},
 		{"GET /v1/keys?timeout=1h", "token", "", 400, "at most 5m"},
 		{"GET /v1/receipts/12", "token", "", 400, "hexadecimal"},
-		{"GET /v1/ledgers/0/exposure?cursor=" + *encodeCursor(snapshotCursor{ID: "old"}), "token", "", 410, "cursor_expired"},
+		{"GET /v1/ledgers/0/exposure?cursor=" + *encodeCursor(listCursor{ID: "old"}), "token", "", 410, "cursor_expired"},
 		{"POST /v1/keys", "token", `{"name": "alice"}`, 200, "public_key"},
 		{"POST /v1/keys", "token", `{"name": "alice"}`, 409, "already_exists"},
 		{"POST /v1/keys", "token", `{"name": "../alice"}`, 400, "key name"},
@@ -143,34 +143,6 @@ func TestDescriptionListsEveryEndpoint(t *testing.T) {
 	slices.Sort(described)
 	if expected := slices.Sorted(maps.Keys(new(gateway).listEndpoints())); !slices.Equal(described, expected) {
 		t.Fatalf("described endpoints are %v, expected %v", described, expected)
-	}
-}
-
-func TestSnapshotCacheEvictsLeastRecentList(t *testing.T) {
-	cache, computeCount := snapshotCache[int]{limit: 1}, 0
-	getPage := func(cursor string) (int, page, error) {
-		return cache.getPage(httptest.NewRequest(http.MethodGet, "/list?limit=2&cursor="+cursor, nil), func() (int, int, error) {
-			computeCount++
-			return computeCount, 3, nil
-		})
-	}
-	_, first, _ := getPage("")
-	_, second, _ := getPage("")
-	if list, last, err := getPage(*second.NextCursor); err != nil || list != 2 || last != (page{start: 2, end: 3}) {
-		t.Fatalf("last page is %+v of list %d with error %v, expected index 2 of list 2", last, list, err)
-	}
-	if _, _, err := getPage(*first.NextCursor); !errors.Is(err, errCursorExpired) {
-		t.Fatalf("error is %v, expected %v", err, errCursorExpired)
-	}
-}
-
-func TestSnapshotCacheBoundsItemCount(t *testing.T) {
-	cache := snapshotCache[int]{limit: maxHoldingsSnapshots}
-	for index := range 5 {
-		cache.keepSnapshot(&snapshot[int]{list: index, length: maxCachedItems / 2})
-	}
-	if count, oldest := len(cache.snapshots), cache.snapshots[0].list; count != 3 || oldest != 2 {
-		t.Fatalf("the cache has %d lists from list %d, expected 3 from list 2", count, oldest)
 	}
 }
 

@@ -105,24 +105,6 @@ func (g *gateway) submitEvidence(request *http.Request) (any, error) {
 	return incident.SubmitAccusation(request.Context(), g.client, verified.Accusation)
 }
 
-func (g *gateway) getExposure(request *http.Request) (any, error) {
-	ledger, err := g.wallet.ParseLedger(wallet.LedgerName(request.PathValue("ledger")))
-	if err != nil {
-		return nil, err
-	}
-	exposure, selected, err := g.exposures.getPage(request, func() (incident.Exposure, int, error) {
-		exposure := incident.MeasureExposure(request.Context(), g.client, ledger)
-		return exposure, len(exposure.Receipts), exposure.CheckAccess()
-	})
-	receiptCount := len(exposure.Receipts)
-	exposure.Receipts = exposure.Receipts[selected.start:selected.end]
-	return struct {
-		incident.Exposure
-		page
-		ReceiptCount int `json:"receipt_count"`
-	}{exposure, selected, receiptCount}, err
-}
-
 func (g *gateway) getReconciliation(request *http.Request) (any, error) {
 	return incident.Reconcile(request.Context(), g.client)
 }

@@ -6,7 +6,7 @@ info:
     The gateway signs with the keys of its profile and verifies every answer against the network's manifest.
     Quantities in requests carry a unit, such as "25t"; in responses they are decimal strings of milligrams.
     A list is complete when next_cursor is null; an earlier page can be short or empty.
-servers: [{url: "http://127.0.0.1:8480"}]
+servers: [{url: ".", description: The gateway that serves this file.}, {url: "http://127.0.0.1:8480"}]
 security: [{token: []}]
 
 paths:
@@ -353,11 +353,12 @@ paths:
   /v1/owners/{owner}/holdings:
     get:
       operationId: listHoldings
-      summary: List an owner's live receipts. All pages come from one listing, which has each receipt once even if it moves.
+      summary: List an owner's live receipts. A receipt that it holds throughout is on exactly one page, even if it moves.
       parameters:
         - {$ref: "#/components/parameters/Owner"}
         - {$ref: "#/components/parameters/AsHolder"}
-        - {name: suspect_first, in: query, description: List tainted and disputed receipts first., schema: {type: boolean, default: false}}
+        - {name: suspect_first, in: query, description: "List tainted and disputed receipts first, unless the list is long.", schema: {type: boolean, default: false}}
+        - {$ref: "#/components/parameters/Totals"}
         - {$ref: "#/components/parameters/Ledger"}
         - {$ref: "#/components/parameters/Limit"}
         - {$ref: "#/components/parameters/Cursor"}
@@ -432,6 +433,7 @@ paths:
       summary: List the live receipts whose labels name a ledger. Needs the certificate of an operator or an auditor.
       parameters:
         - {$ref: "#/components/parameters/LedgerInPath"}
+        - {$ref: "#/components/parameters/Totals"}
         - {$ref: "#/components/parameters/Limit"}
         - {$ref: "#/components/parameters/Cursor"}
         - {$ref: "#/components/parameters/Timeout"}
@@ -490,6 +492,11 @@ components:
     Timeout: {name: timeout, in: query, description: How long to wait. The default is 45s and the limit 5m., schema: {$ref: "#/components/schemas/Duration"}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 100}}
     Cursor: {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
+    Totals:
+      name: totals
+      in: query
+      description: Read all of a long list for its count and totals. A list of over 65,536 receipts is long, or a shorter one if the gateway has under 1 GiB of memory.
+      schema: {type: boolean, default: false}
     Ledger: {name: ledger, in: query, description: Ask only this ledger., schema: {type: string}}
     LedgerInPath: {name: ledger, in: path, required: true, description: A ledger number or operator name., schema: {type: string}}
     ReceiptID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/ReceiptID"}}
@@ -914,10 +921,11 @@ components:
         frozen_quantity: {$ref: "#/components/schemas/Milligrams"}
     HoldingsPage:
       type: object
-      required: [receipts, receipt_count, totals_by_kind, unavailable_ledgers, taint_unverified, next_cursor]
+      required: [receipts, unavailable_ledgers, taint_unverified, next_cursor]
       properties:
-        receipt_count: {type: integer, description: The count of all pages.}
+        receipt_count: {type: integer, description: "The count of all pages. A long list has it and the totals only with the parameter totals."}
         totals_by_kind: {type: array, description: The totals of all pages., items: {$ref: "#/components/schemas/KindTotal"}}
+        first_suspect_receipts: {type: array, description: "With the parameter totals, the first 100 tainted or disputed receipts of all pages.", items: {$ref: "#/components/schemas/Receipt"}}
         ledgers: {$ref: "#/components/schemas/Ledgers"}
         retired_ledgers: {$ref: "#/components/schemas/Ledgers", description: The other issuers replace their metal that was there. Metal that these issued is not replaced.}
         taint_unverified: {type: boolean, description: "A ledger did not report its evidence, so each tainted_by may be incomplete."}
@@ -1158,10 +1166,10 @@ components:
       description: Present if a forgery shares the ID at this ledger. With the parameter `ledger`, it selects this record in place of the ID.
     ExposurePage:
       type: object
-      required: [ledger, totals_by_kind, totals_by_owner, receipts, failures, next_cursor]
+      required: [ledger, receipts, failures, next_cursor]
       properties:
         ledger: {$ref: "#/components/schemas/Ledger"}
-        receipt_count: {type: integer, description: The count of all pages.}
+        receipt_count: {type: integer, description: "The count of all pages. A long list has it and the totals only with the parameter totals."}
         totals_by_kind: {type: array, items: {$ref: "#/components/schemas/ExposureTotal"}}
         totals_by_owner: {type: array, items: {$ref: "#/components/schemas/ExposureTotal"}}
         receipts: {type: array, items: {$ref: "#/components/schemas/ExposedReceipt"}}

@@ -1,50 +1,81 @@
 package gateway
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"net/http"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"
-	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/internal/clients/listing"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
-type holdingsList struct {
-	views             []*message.ReceiptView
-	totals            []display.KindTotal
-	unavailable       label.Set
-	isTaintUnverified bool
+// maxSuspectExamples bounds holdingsTotals.suspects.
+const maxSuspectExamples = 100
+
+type holdingsTotals struct {
+	sums         display.KindSums
+	receiptCount int
+	// suspects has the first tainted or disputed receipts.
+	suspects []*message.ReceiptView
+}
+
+func (t *holdingsTotals) addReceipts(views []*message.ReceiptView) {
+	t.sums.AddReceipts(views)
+	t.receiptCount += len(views)
+	for _, view := range views {
+		if display.IsSuspect(view) && len(t.suspects) < maxSuspectExamples {
+			t.suspects = append(t.suspects, new(*view))
+		}
+	}
+}
+
+func (t *holdingsTotals) getFields() map[string]any {
+	return map[string]any{"receipt_count": t.receiptCount, "totals_by_kind": t.sums.ListTotals(), "first_suspect_receipts": display.NewReceipts(t.suspects)}
 }
 
 func (g *gateway) listHoldings(request *http.Request) (any, error) {
-	owner, ledgers, err := parseScope(request)
+	list, err := parseListRequest(request)
 	if err != nil {
 		return nil, err
 	}
-	isSuspectFirst, err := parseBoolean(request, "suspect_first")
-	if err != nil {
+	owner, ledgers, err := parseScope(list.Request)
+	isSuspectFirst, orderErr := parseBoolean(list.Request, "suspect_first")
+	hasTotals, totalsErr := parseBoolean(request, "totals")
+	if err := cmp.Or(err, orderErr, totalsErr); err != nil {
 		return nil, err
 	}
-	holdings, selected, err := g.holdings.getPage(request, func() (holdingsList, int, error) {
-		views, unavailable, err := g.client.ListHoldings(request.Context(), owner, ledgers)
-		if isSuspectFirst {
-			views = display.ListSuspectFirst(views)
-		}
-		list := holdingsList{views, display.SumByKind(views), unavailable, display.HasUnverifiedTaint(views)}
+	pager := receiptPager[*message.ReceiptView]{
+		listRequest: list, gateway: g,
+		newTotals: func() receiptTotals[*message.ReceiptView] { return &holdingsTotals{sums: display.KindSums{}} },
+		getID:     func(view *message.ReceiptView) receipt.ID { return view.State.ID },
+		locate: func(view *message.ReceiptView) copyLocation {
+			return copyLocation{view.State.Controller, listing.ComputeVariant(&view.State)}
+		},
+	}
+	if isSuspectFirst {
+		pager.isSuspect = display.IsSuspect
+	}
+	pager.readPart = func(ctx context.Context, cursor api.ListCursor, maxCount int) (*receiptPart[*message.ReceiptView], error) {
+		part, err := g.client.ListHoldingsPart(ctx, owner, ledgers, cursor, maxCount)
 		if errors.Is(err, client.ErrTaintUnverified) {
 			err = nil
 		}
-		return list, len(views), err
-	})
+		fields := map[string]any{"ledgers": ledgers, "unavailable_ledgers": part.Cursor.Unavailable, "taint_unverified": display.HasUnverifiedTaint(part.Receipts)}
+		return &receiptPart[*message.ReceiptView]{items: part.Receipts, cursor: part.Cursor, next: part.Next, fields: fields}, err
+	}
+	views, fields, err := pager.getPage()
 	if err != nil {
 		return nil, err
 	}
-	result := map[string]any{
-		"receipts": display.NewReceipts(holdings.views[selected.start:selected.end]), "next_cursor": selected.NextCursor,
-		"receipt_count": len(holdings.views), "totals_by_kind": holdings.totals,
-		"ledgers": ledgers, "unavailable_ledgers": holdings.unavailable, "taint_unverified": holdings.isTaintUnverified,
+	if !hasTotals {
+		delete(fields, "first_suspect_receipts")
 	}
-	g.addRetiredLedgers(result)
-	return result, nil
+	fields["receipts"] = display.NewReceipts(views)
+	g.addRetiredLedgers(fields)
+	return fields, nil
 }

@@ -17,7 +17,10 @@ func TestOneTokenLeavesReadSlotsForOthers(t *testing.T) {
 	sendRead := func(token string, handle handler) error {
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/v1/network", nil)
 		request.Header.Set("Authorization", "Bearer "+token)
-		_, err := g.handleCall(map[string]endpoint{http.MethodGet: {handle: handle}}, &observedResponse{ResponseWriter: httptest.NewRecorder()}, request)
+		current, err := g.authenticateRequest(request)
+		requireNoError(t, err)
+		current.memory = g.memory.newReservation(current.tokenName)
+		_, err = g.handleCall(current, map[string]endpoint{http.MethodGet: {handle: handle}}, &observedResponse{ResponseWriter: httptest.NewRecorder()}, request)
 		return err
 	}
 	// Each read holds its slot while it sends the next. Once one is refused, the other token reads.

@@ -64,7 +64,7 @@ type ledgerCut struct {
 
 func newLedgerCut(c ledgerClient, ledger label.LedgerID) *ledgerCut {
 	return &ledgerCut{
-		source: &exposureSource{ledgerClient: c, scansAllReceipts: true}, ledger: ledger, outgoing: map[label.LedgerID]map[receipt.OrderID][]receipt.State{},
+		source: &exposureSource{window: new(listing.Window), ledgerClient: c, scansAllReceipts: true}, ledger: ledger, outgoing: map[label.LedgerID]map[receipt.OrderID][]receipt.State{},
 		destinations: map[message.ReceiptVersion]label.LedgerID{}, redeemed: map[message.ReceiptVersion]uint64{},
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
 	"github.com/tevora-clearing/tessera/internal/clients/termsform"
@@ -101,22 +102,48 @@ func MeasureExposure(ctx context.Context, c *client.Client, ledger label.LedgerI
 	if scanned.IsEmpty() {
 		scanned = c.ListLedgers(ctx)
 	}
-	listed, errs := listing.ListReceipts(ctx, &exposureSource{ledgerClient: c, ledger: ledger}, scanned)
-	exposure := Exposure{Ledger: ledger, Receipts: make([]ExposedReceipt, len(listed)), Failures: listFailures(errs), scannedCount: scanned.Len()}
-	for index, exposed := range listed { // In a loop of their own, the cache misses overlap.
+	exposure, _, _ := MeasureExposurePart(ctx, c, ledger, scanned, api.ListCursor{}, 0)
+	var totals ExposureTotals
+	totals.AddReceipts(exposure.Receipts)
+	exposure.TotalsByKind, exposure.TotalsByOwner = totals.ListTotals()
+	return exposure
+}
+
+// MeasureExposurePart returns the part at cursor, as listing.ListPart does, without totals.
+func MeasureExposurePart(ctx context.Context, c *client.Client, ledger label.LedgerID, controllers label.Set, cursor api.ListCursor, maxCount int,
+) (_ Exposure, current api.ListCursor, next *api.ListCursor) {
+	part := listing.ListPart(ctx, func(window *listing.Window) listing.Source[*ExposedReceipt] {
+		return &exposureSource{ledgerClient: c, ledger: ledger, window: window}
+	}, controllers, cursor, maxCount)
+	exposure := Exposure{Ledger: ledger, Receipts: make([]ExposedReceipt, len(part.Values)), Failures: listFailures(part.Errors), scannedCount: controllers.Len()}
+	for index, exposed := range part.Values { // In a loop of their own, the cache misses overlap.
 		exposure.Receipts[index] = *exposed
 	}
-	byOwner, byKind := totalSet{}, totalSet{}
+	return exposure, part.Cursor, part.Next
+}
+
+// ExposureTotals sums exposed receipts. The zero value is empty.
+type ExposureTotals struct{ byOwner totalSet }
+
+// AddReceipts adds receipts to the totals.
+func (t *ExposureTotals) AddReceipts(receipts []ExposedReceipt) {
+	if t.byOwner == nil {
+		t.byOwner = totalSet{}
+	}
 	var quantity big.Int
-	for index := range exposure.Receipts {
-		exposed := &exposure.Receipts[index]
-		byOwner.addReceipts(totalKey{class: exposed.Class, kind: exposed.Kind, owner: exposed.Owner, hasOwner: true}, 1, quantity.SetUint64(exposed.Quantity))
+	for index := range receipts {
+		exposed := &receipts[index]
+		t.byOwner.addReceipts(totalKey{class: exposed.Class, kind: exposed.Kind, owner: exposed.Owner, hasOwner: true}, 1, quantity.SetUint64(exposed.Quantity))
 	}
-	for _, total := range byOwner {
-		byKind.addReceipts(totalKey{class: total.Class, kind: total.Kind}, total.ReceiptCount, &total.Quantity.Int)
+}
+
+// ListTotals returns the sorted totals.
+func (t *ExposureTotals) ListTotals() (byKind, byOwner []*Total) {
+	kinds := totalSet{}
+	for _, total := range t.byOwner {
+		kinds.addReceipts(totalKey{class: total.Class, kind: total.Kind}, total.ReceiptCount, &total.Quantity.Int)
 	}
-	exposure.TotalsByKind, exposure.TotalsByOwner = byKind.listSorted(), byOwner.listSorted()
-	return exposure
+	return kinds.listSorted(), t.byOwner.listSorted()
 }
 
 // totalSet holds totals by their class, kind and owner.

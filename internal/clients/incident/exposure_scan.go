@@ -27,6 +27,7 @@ const maxReplicaLag = 500 * time.Millisecond
 type exposureSource struct {
 	ledgerClient
 	ledger label.LedgerID
+	window *listing.Window
 	// scansAllReceipts makes ScanRange ignore ledger.
 	scansAllReceipts bool
 	// spareReplicas holds, by controller, the replica that is asked last: the
@@ -42,7 +43,7 @@ type rangeAnswer struct {
 }
 
 func (s *exposureSource) SelectReceipt(controller label.LedgerID, view *message.ReceiptView) (*ExposedReceipt, bool) {
-	if !view.Label.Ledgers().Contains(s.ledger) {
+	if !view.Label.Ledgers().Contains(s.ledger) || !s.window.Contains(view.State.ID) {
 		return nil, false
 	}
 	state := &view.State
@@ -75,7 +76,7 @@ func (s *exposureSource) ScanRange(ctx context.Context, controller label.LedgerI
 	for index := range views {
 		visit(&views[index])
 	}
-	return first.isLastRange, cmp.Or(err, visitViews(common, visit))
+	return first.isLastRange, cmp.Or(err, s.window.AddReceipts(ctx, controller, len(common)+len(views)), visitViews(common, visit))
 }
 
 // readAllCopies returns the records of ids in every slot, so that a replica cannot hide one behind another. It may repeat a record.
@@ -172,7 +173,7 @@ func (s *exposureSource) queryTwoReplicas(ctx context.Context, controller label.
 func (s *exposureSource) queryRange(ctx context.Context, replica proof.ReplicaID, minHeight uint64, rangeIndex uint32) (answer rangeAnswer) {
 	ctx, cancel := s.NewReplicaContext(ctx, replica, queryTimeout)
 	defer cancel()
-	scan := auditquery.ReceiptScan{Cursor: uint64(rangeIndex) * auditquery.ScanRangeSize, Ledger: &s.ledger}
+	scan := auditquery.ReceiptScan{Cursor: uint64(rangeIndex) * auditquery.ScanRangeSize, Ledger: &s.ledger, Window: s.window.IDWindow}
 	if s.scansAllReceipts {
 		scan.Ledger = nil
 	}

@@ -84,7 +84,7 @@ func (f *fakeLedgers) QueryMatching(_ context.Context, ledger label.LedgerID, _ 
 
 // listExposed returns the first byte of each ID in the exposure to issuerLedger.
 func (f *fakeLedgers) listExposed(t *testing.T) (ids []byte, err error) {
-	listed, errs := listing.ListReceipts(t.Context(), &exposureSource{ledgerClient: f, ledger: issuerLedger}, label.NewSet(issuerLedger, otherLedger))
+	listed, errs := listing.ListReceipts(t.Context(), &exposureSource{window: new(listing.Window), ledgerClient: f, ledger: issuerLedger}, label.NewSet(issuerLedger, otherLedger))
 	for _, exposed := range listed {
 		ids = append(ids, exposed.ID[0])
 	}

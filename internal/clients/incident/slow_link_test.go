@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/listing"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
@@ -40,7 +41,7 @@ func TestScanWaitsForSlowLinkButNotForOneSlowReplica(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				ledgers := &slowLedgers{transferTimes: transferTimes}
 				ledgers.records[issuerLedger] = []message.ReceiptView{newView(1, issuerLedger, message.StatusActive)}
-				source, startedAt, viewCount := &exposureSource{ledgerClient: ledgers}, time.Now(), 0
+				source, startedAt, viewCount := &exposureSource{window: new(listing.Window), ledgerClient: ledgers}, time.Now(), 0
 				_, err := source.ScanRange(t.Context(), issuerLedger, 1, 0, func(*message.ReceiptView) { viewCount++ })
 				if duration := time.Since(startedAt); err != nil || viewCount != 1 || duration > slow {
 					t.Fatalf("the scan found %d views in %v with error %v, expected 1 within %v", viewCount, duration, err, slow)
@@ -76,7 +77,7 @@ func TestEventsAreAwaitedWhileTwoReplicasSend(t *testing.T) {
 	const slow = 3 * queryTimeout
 	synctest.Test(t, func(t *testing.T) {
 		for transferTimes, expectsError := range map[[proof.ReplicaCount]time.Duration]bool{{slow, slow}: false, {slow}: true} {
-			source := &exposureSource{ledgerClient: &slowLedgers{transferTimes: transferTimes}}
+			source := &exposureSource{window: new(listing.Window), ledgerClient: &slowLedgers{transferTimes: transferTimes}}
 			if _, err := source.ReadEvents(t.Context(), issuerLedger, 1, 2, func(uint64, *message.Event) {}); (err != nil) != expectsError {
 				t.Errorf("transfer times %v: error is %v, expected error=%t", transferTimes, err, expectsError)
 			}

@@ -61,13 +61,20 @@ func ListReceipts[T any](ctx context.Context, source Source[T], ledgers label.Se
 	// consumption of each version that is created after a scanHeight.
 	l.readStartHeights(ctx)
 	l.runPhase(func(scan *ledgerScan[T]) error { return scan.scanTable(ctx) })
+	if errs := l.listErrors(); isTooLarge(errs) {
+		return nil, errs
+	}
 	l.findSettledExports(ctx)
 	values := l.correctScans(ctx)
+	return values, l.listErrors()
+}
+
+func (l *listing[T]) listErrors() []error {
 	errs := make([]error, label.MaxLedgers)
 	for ledger, scan := range l.scans {
 		errs[ledger] = scan.err
 	}
-	return values, errs
+	return errs
 }
 
 // correctScans applies the events and merges the scans. A receipt can leave the

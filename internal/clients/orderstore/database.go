@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tevora-clearing/tessera/internal/common/heapsize"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -38,9 +39,11 @@ const (
 )
 
 const (
-	cacheBytes    = 512 << 20
-	memTableBytes = 64 << 20
-	fileBytes     = 64 << 20
+	maxCacheBytes    = 512 << 20
+	maxMemTableBytes = 64 << 20
+	// With little memory, the cache and each memtable get these fractions of it.
+	cacheMemoryDivisor, memTableMemoryDivisor = 16, 64
+	fileBytes                                 = 64 << 20
 	// frozenCacheDivisor gives a frozen generation this fraction of the cache's size.
 	frozenCacheDivisor = 8
 	// maxLevel0Depth stops writes so late that a database with a damaged table opens, and can be frozen.
@@ -108,10 +111,12 @@ func openDatabase(fileSystem vfs.FS, directory string, reportError func(error)) 
 }
 
 func newOptions(fileSystem vfs.FS, monitor *monitor) *pebble.Options {
+	memoryBytes := heapsize.ReadUsableBytes()
+	memTableBytes := min(memoryBytes/memTableMemoryDivisor, maxMemTableBytes)
 	options := &pebble.Options{
 		FS: retryDelayFS{fileSystem, monitor}, Logger: monitor.logger, Merger: commitSummaryMerger,
 		FormatMajorVersion: pebble.FormatTableFormatV6, // It adds a checksum to the footer of a table.
-		CacheSize:          cacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: 4, LBaseMaxBytes: 4 * memTableBytes,
+		CacheSize:          min(memoryBytes/cacheMemoryDivisor, maxCacheBytes), MemTableSize: uint64(memTableBytes), MemTableStopWritesThreshold: 4, LBaseMaxBytes: 4 * memTableBytes,
 		L0StopWritesThreshold:      maxLevel0Depth,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 		WALMinSyncInterval:         func() time.Duration { return minSyncInterval },

@@ -79,6 +79,12 @@ func isForbiddenInID(character rune) bool {
 	return character < ' ' || character >= unicode.MaxASCII || character == '"'
 }
 
+// CountInputs returns the number of receipts that t names.
+func (t *Trade) CountInputs() int {
+	receipts, _ := t.describeInputs()
+	return len(receipts)
+}
+
 // describeInputs returns the receipts that t acts on and their stated owners.
 func (t *Trade) describeInputs() (receipts, sellers []string) {
 	switch operation := t.Operation.(type) {

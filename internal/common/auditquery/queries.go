@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/big"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/label"
@@ -81,6 +82,7 @@ type ReceiptScan struct {
 	Cursor uint64 `json:"cursor"`
 	// Ledger, if set, selects only the receipts whose label names it.
 	Ledger *label.LedgerID `json:"ledger,omitempty"`
+	Window api.IDWindow    `json:"window,omitzero"`
 }
 
 // WitnessQuery selects the event of the block at Height that contradicts Gap.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -83,7 +84,7 @@ func (s *script) replaceKey(a *arguments) {
 func (s *script) printHoldings(a *arguments) {
 	id := a.getLedger("ledger")
 	for _, name := range a.values {
-		ids, _, _ := s.nodes[id].AppendOwnedIDs(nil, s.getOwner(name), a.getBool("as-holder"), 0, math.MaxUint32)
+		ids := s.nodes[id].ListOwnedIDs(s.getOwner(name), a.getBool("as-holder"), api.IDWindow{}, 0, math.MaxUint32).Keys
 		var names []string
 		for key := range slices.Chunk(ids, len(receipt.ID{})) {
 			names = append(names, s.names[receipt.ID(key)])

@@ -14,6 +14,7 @@ const (
 	readCost          = 500 * time.Nanosecond
 	receiptCost       = 300 * time.Nanosecond
 	recordCost        = 100 * time.Nanosecond // in a scan
+	keyCost           = 10 * time.Nanosecond  // of a record that a scan skips by its key
 	holdingsRangeCost = 20 * time.Microsecond
 	queryCost         = 10 * time.Microsecond
 	bodyByteCost      = 8 * time.Nanosecond // of a query or its response

@@ -23,7 +23,8 @@ func (s *Service) handleReceiptScan(q request, scan auditquery.ReceiptScan) (res
 	for isFull := false; !isFull && !page.IsLast; {
 		start := page.Cursor
 		page.Cursor += scanStepSize - start%scanStepSize
-		page.IsLast = s.config.Ledger.ScanReceiptRange(start, page.Cursor, addView)
+		page.IsLast = s.config.Ledger.ScanReceiptRange(scan.Window, start, page.Cursor, addView)
+		q.meter.addWork(scanStepSize, keyCost)
 		isFull = page.Cursor%auditquery.ScanRangeSize == 0 || len(buffer) >= auditquery.PageBytes
 	}
 	return response{build: func() ([]byte, error) { return page.Encode(), nil }}, nil
@@ -34,11 +35,13 @@ func (s *Service) handleHoldings(q request, parameters api.HoldingsQuery) (respo
 	if err != nil {
 		return response{}, err
 	}
-	start := uint64(parameters.RangeIndex) * api.HoldingsRangeSize
-	ids, isLastRange, readCount := s.config.Ledger.AppendOwnedIDs(nil, parameters.Owner, parameters.AsHolder, start, start+api.HoldingsRangeSize)
-	q.meter.work += holdingsRangeCost
-	q.meter.addWork(readCount, recordCost)
-	return newJSONResponse(api.HoldingsResult{ReceiptIDs: ids, IsLastRange: isLastRange}), nil
+	slotCount := parameters.Window.HoldingsRangeSlots()
+	start := uint64(parameters.RangeIndex) * slotCount
+	owned := s.config.Ledger.ListOwnedIDs(parameters.Owner, parameters.AsHolder, parameters.Window, start, start+slotCount)
+	q.meter.addWork(int(slotCount/api.HoldingsRangeSize), holdingsRangeCost)
+	q.meter.addWork(owned.KeyCount-owned.RecordCount, keyCost)
+	q.meter.addWork(owned.RecordCount, recordCost)
+	return newJSONResponse(api.HoldingsResult{ReceiptIDs: owned.Keys, IsLastRange: owned.IsLastRange}), nil
 }
 
 // handleRegistration needs no role: the client must already know the whole state.

@@ -1,11 +1,8 @@
 package server
 
 import (
-	"math"
 	"sync"
 	"time"
-
-	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/tevora-clearing/tessera/internal/common/heapsize"
 	"github.com/tevora-clearing/tessera/internal/replica"
@@ -59,16 +56,4 @@ func (b memoryBudget) configureHeap() {
 		offheap.AdviseHugeHeap(int(b.recentCommitBytes) * hugeHeapFactor)
 		heapsize.ApplyPolicy(b.heap)
 	})
-}
-
-// readMemoryBytes returns the lower of the machine's memory and the cgroup's limit.
-func readMemoryBytes() int64 {
-	totalBytes := uint64(math.MaxInt64)
-	for _, getLimit := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
-		limit, err := getLimit()
-		if err == nil { // Otherwise the platform has no such limit.
-			totalBytes = min(totalBytes, limit)
-		}
-	}
-	return int64(totalBytes)
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/buildinfo"
+	"github.com/tevora-clearing/tessera/internal/common/heapsize"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica"
@@ -147,7 +148,7 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	}
 	disk := &syncMonitor{FS: dependencies.FS}
 	logger := dependencies.Logger.With("replica", self.ID.String())
-	memory := newMemoryBudget(readMemoryBytes(), config.SharedMachine)
+	memory := newMemoryBudget(heapsize.ReadMemoryBytes(), config.SharedMachine)
 	memory.configureHeap()
 	var tuner *sharedmachine.Tuner
 	if config.SharedMachine {

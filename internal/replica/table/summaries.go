@@ -9,8 +9,11 @@ const (
 
 // ScanMatching is ScanRange for the records whose summary equals summary in the bits of mask, and rarely others. It keeps
 // 2 bytes per slot, so that later scans read only the records that match or were written
-// meanwhile. summarize must be the same function in every call. readCount counts the slots read.
-func (t *Table) ScanMatching(start, end uint64, summary, mask uint16, summarize func(key, value []byte) uint16, visit func(key, value []byte)) (isLastRange bool, readCount int) {
+// meanwhile. summarize must be the same function in every call. It skips the keys that selectsKey
+// rejects before it summarizes them. readCount counts the slots read.
+func (t *Table) ScanMatching(start, end uint64, summary, mask uint16, selectsKey func(key []byte) bool,
+	summarize func(key, value []byte) uint16, visit func(key, value []byte),
+) (isLastRange bool, readCount int) {
 	t.requireWholeTable()
 	if len(t.slabs) == 0 || start >= uint64(t.slabs[0].slotCount) {
 		return true, 0
@@ -26,10 +29,15 @@ func (t *Table) ScanMatching(start, end uint64, summary, mask uint16, summarize 
 		slot := s.getSlot(uint32(start) + uint32(offset))
 		if slot[0] != tagLive {
 			summaries[offset] = freeSummary
-		} else if cached == unknownSummary {
+			continue
+		}
+		if !selectsKey(t.getKey(slot)) {
+			continue
+		}
+		if cached == unknownSummary {
 			summaries[offset] = max(summarize(t.getKey(slot), t.getValue(slot)), minRecordSummary)
 		}
-		if slot[0] == tagLive && summaries[offset]&mask == summary {
+		if summaries[offset]&mask == summary {
 			visit(t.getKey(slot), t.getValue(slot))
 		}
 	}

@@ -23,7 +23,7 @@ func TestScanMatchingReadsOnlyMatchingAndWrittenRecords(t *testing.T) {
 			}
 		}
 		if random.IntN(4) == 0 {
-			records.ScanMatching(0, 256, 0, 0xffff, summarize, func(_, _ []byte) {})
+			records.ScanMatching(0, 256, 0, 0xffff, func([]byte) bool { return true }, summarize, func(_, _ []byte) {})
 			store.Rollback()
 		} else if err := store.Commit(); err != nil {
 			t.Fatal(err)
@@ -35,7 +35,7 @@ func TestScanMatchingReadsOnlyMatchingAndWrittenRecords(t *testing.T) {
 				expected = append(expected, key...)
 			}
 		})
-		isLastRange, readCount := records.ScanMatching(0, 256, summary, 0xffff, summarize, func(key, _ []byte) { found = append(found, key...) })
+		isLastRange, readCount := records.ScanMatching(0, 256, summary, 0xffff, func([]byte) bool { return true }, summarize, func(key, _ []byte) { found = append(found, key...) })
 		if !slices.Equal(found, expected) || !isLastRange || readCount > len(expected)+writeCount {
 			t.Fatalf("step %d: found keys %v in %d reads, expected %v in at most %d more reads than keys", step, found, readCount, expected, writeCount)
 		}

@@ -2,10 +2,12 @@ package chaos
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
@@ -162,11 +164,14 @@ func (s *forgeryScript) expectRealRecord(state receipt.State, status message.Sta
 
 func (s *forgeryScript) expectHoldings(states ...receipt.State) {
 	owner := client.Owner{PublicKey: s.Owner.PublicKey(), Signer: s.Owner}
-	views, _, err := s.Client.ListHoldings(s.ctx, owner, label.NewRangeSet(minHonestLedgerCount))
-	expectNoError(s.t, err)
 	for _, state := range states {
-		if !slices.ContainsFunc(views, func(view *message.ReceiptView) bool { return view.State.Equal(&state) }) {
-			s.t.Fatalf("the %d holdings lack %+v", len(views), state)
+		prefix := binary.BigEndian.Uint64(state.ID[:])
+		for _, window := range []api.IDWindow{{}, {Start: prefix, End: prefix + 1}} { // A slot key does not start like its ID.
+			part, err := s.Client.ListHoldingsPart(s.ctx, owner, label.NewRangeSet(minHonestLedgerCount), api.ListCursor{Window: window}, 0)
+			expectNoError(s.t, err)
+			if !slices.ContainsFunc(part.Receipts, func(view *message.ReceiptView) bool { return view.State.Equal(&state) }) {
+				s.t.Fatalf("the %d holdings in window %v lack %+v", len(part.Receipts), window, state)
+			}
 		}
 	}
 }

@@ -1,4 +1,5 @@
-const TOKEN_STORAGE_KEY = "tessera.token";
+/** A reverse proxy can serve several gateways under one origin. */
+const TOKEN_STORAGE_KEY = `tessera.token${new URL("..", import.meta.url).pathname.slice(0, -1)}`;
 /** Outlasts the gateway's default timeout. */
 const DEFAULT_TIMEOUT_MS = 50_000;
 
@@ -52,9 +53,9 @@ export function postFile(segments, file) {
 /** @param {string[]} segments @param {Record<string, string>} parameters @param {RequestInit} options */
 async function sendRequest(segments, parameters, options) {
   const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
-  const url = `/v1/${segments.map(encodeURIComponent).join("/")}?${new URLSearchParams(parameters)}`;
+  const url = `v1/${segments.map(encodeURIComponent).join("/")}?${new URLSearchParams(parameters)}`;
   const body = await fetch(url, { ...options, headers: { Authorization: `Bearer ${token}` } })
-    .then((response) => response.json())
+    .then((response) => response.json().catch(() => Promise.reject(new Error(`Status ${response.status} has no JSON body.`))))
     .catch((error) => ({ error: { code: "gateway_unavailable", message: error.message } }));
   if (!body.error) return body;
   if (body.error.code === "unauthorized" && token !== null && token === sessionStorage.getItem(TOKEN_STORAGE_KEY)) {

@@ -1,11 +1,11 @@
 import { fetchResource } from "./api.js";
-import { createBadge, createCopyLink, createElement, createHint, createSection, groupBadges } from "./elements.js";
+import { createCopyLink, createElement, createHint, createSection, groupBadges } from "./elements.js";
 import { createFailureNotice, listFailures } from "./errors.js";
 import { areOutagesKnown, listFaultyLedgers } from "./faults.js";
 import { formatLedger, formatOwner, formatQuantity, formatReceiptCount } from "./names.js";
 import { createPagedTable, createTable, describeEmptyList } from "./tables.js";
 import { createTermsBadges } from "./terms.js";
-import { createTotals } from "./totals.js";
+import { createCountBadge, createTotals, renderListTotals } from "./totals.js";
 
 /** Whether an endorsement can clean each class of receipts. @type {Record<string, string>} */
 const CLASS_DESCRIPTIONS = {
@@ -44,16 +44,24 @@ function createRows(page) {
   ]);
 }
 
-/** @param {string} ledger a number or an operator name @param {ExposurePage} firstPage @returns {Content[]} */
-function renderExposure(ledger, firstPage) {
-  const name = formatLedger(firstPage.ledger);
-  const failures = listFailures(firstPage);
-  const classRows = firstPage.totals_by_kind.map((total) => [
+/** @param {ExposurePage} page @returns {Content[]} */
+function renderTotals({ totals_by_kind: totals = [] }) {
+  const classRows = totals.map((total) => [
     total.kind,
     formatQuantity(total.quantity),
     formatReceiptCount(total.receipt_count),
     CLASS_DESCRIPTIONS[total.class] ?? total.class,
   ]);
+  return [
+    createTotals(sumByKind(totals), () => ""),
+    classRows.length > 0 ? createSection("What can be endorsed", createTable(["Kind", "Quantity", "Count", "Endorsable"], classRows)) : "",
+  ];
+}
+
+/** @param {string} ledger a number or an operator name @param {ExposurePage} firstPage @returns {Content[]} */
+function renderExposure(ledger, firstPage) {
+  const name = formatLedger(firstPage.ledger);
+  const failures = listFailures(firstPage);
   const table = createPagedTable({
     columns: ["Receipt", "Quantity", "Kind", "Owner", "Controller", "Endorsable"],
     firstPage,
@@ -62,11 +70,15 @@ function renderExposure(ledger, firstPage) {
     createRows,
   });
   return [
-    createElement("h1", {}, `Exposure to ${name}`, createBadge(formatReceiptCount(firstPage.receipt_count))),
+    createElement("h1", {}, `Exposure to ${name}`, createCountBadge(firstPage)),
     createHint(`The live receipts whose holders must trust ${name}. An endorsement by a receipt's controller can end that need.`),
     createFailureNotice(failures),
-    createTotals(sumByKind(firstPage.totals_by_kind), () => ""),
-    classRows.length > 0 ? createSection("What can be endorsed", createTable(["Kind", "Quantity", "Count", "Endorsable"], classRows)) : "",
+    ...renderListTotals({
+      firstPage,
+      segments: ["ledgers", ledger, "exposure"],
+      notice: "Its totals take longer.",
+      render: renderTotals,
+    }),
     createSection("Receipts", table),
   ];
 }

@@ -6,7 +6,7 @@ import { formatOwner, formatQuantity, formatReceiptCount, keyNames } from "./nam
 import { createReceiptRow } from "./receipt_row.js";
 import { createRetiredHoldingsNotice } from "./retirement.js";
 import { createPagedTable, createTable, describeEmptyList } from "./tables.js";
-import { createTotals } from "./totals.js";
+import { createCountBadge, createTotals, renderListTotals } from "./totals.js";
 
 const COLUMNS = ["Receipt", "Status", "Kind", "Quantity", "Controller", "Must trust"];
 const HOLDER_COLUMNS = ["Receipt", "Status", "Kind", "Quantity", "Owner", "Controller", "Must trust"];
@@ -33,13 +33,24 @@ function createTotalBadges(total) {
   return groupBadges(...parts.map(([quantity, text, severity]) => createBadge(`${formatQuantity(quantity)} ${text}`, severity)));
 }
 
+/** @param {string[]} columns @param {HoldingsPage} page @returns {Content[]} */
+function renderTotals(columns, { totals_by_kind: totals = [], first_suspect_receipts: suspects = [] }) {
+  const suspectCount = totals.reduce((sum, total) => sum + total.suspect_count, 0);
+  const suspectRows = suspects.map((receipt) => createReceiptRow(columns, receipt));
+  const advice = "Such receipts are listed first. Open one to see what you can do.";
+  return [
+    suspectCount > 0 ? createNotice(`Tainted or disputed: ${formatReceiptCount(suspectCount)}.`, "bad", advice) : "",
+    createTotals(totals, createTotalBadges),
+    suspects.length > 0 ? createSection("The first tainted or disputed receipts", createTable(columns, suspectRows)) : "",
+  ];
+}
+
 /** @param {string} owner @param {boolean} asHolder @param {HoldingsPage} firstPage @returns {Content[]} */
 function renderHoldings(owner, asHolder, firstPage) {
   const [columns, name] = [asHolder ? HOLDER_COLUMNS : COLUMNS, formatOwner(owner)];
   // An operator without the owner's key lists only its own ledger.
   const unlisted = listRemainingLedgers().filter((ledger) => !firstPage.ledgers.includes(ledger));
   const failures = [...listFailures(firstPage), ...unlisted.map((ledger) => ({ ledger, code: "permission_denied" }))];
-  const suspectCount = firstPage.totals_by_kind.reduce((sum, total) => sum + total.suspect_count, 0);
   const table = createPagedTable({
     columns,
     firstPage,
@@ -48,21 +59,20 @@ function renderHoldings(owner, asHolder, firstPage) {
     createRows: (page) => page.receipts.map((receipt) => createReceiptRow(columns, receipt)),
   });
   return [
-    createElement("h1", {}, `${asHolder ? "Locked to" : "Holdings of"} ${name}`, createBadge(formatReceiptCount(firstPage.receipt_count))),
+    createElement("h1", {}, `${asHolder ? "Locked to" : "Holdings of"} ${name}`, createCountBadge(firstPage)),
     createHint(
       asHolder ? createLink("holdings", owner, "Show what it owns") : createLink("holdings/holder", owner, "Show what is locked to it"),
     ),
     createFailureNotice(failures),
     createRetiredHoldingsNotice(firstPage.retired_ledgers),
     firstPage.taint_unverified ? createNotice("The taint is unverified: a ledger did not answer.", "warning") : "",
-    suspectCount > 0
-      ? createNotice(
-          `Tainted or disputed: ${formatReceiptCount(suspectCount)}.`,
-          "bad",
-          "Such receipts are listed first. Open one to see what you can do.",
-        )
-      : "",
-    createTotals(firstPage.totals_by_kind, createTotalBadges),
+    ...renderListTotals({
+      firstPage,
+      segments: ["owners", owner, "holdings"],
+      parameters: { as_holder: String(asHolder) },
+      notice: "Tainted and disputed receipts can be on any page.",
+      render: (page) => renderTotals(columns, page),
+    }),
     createSection("Live receipts", table),
   ];
 }

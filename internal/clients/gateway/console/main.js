@@ -52,7 +52,7 @@ function signIn(token) {
 
 document.getElementById("sign-out")?.addEventListener("click", () => {
   deleteToken();
-  location.replace("/"); // A new document keeps none of the names and IDs that this one loaded.
+  location.replace("./"); // A new document keeps none of the names and IDs that this one loaded.
 });
 searchForm.addEventListener("submit", (event) => {
   event.preventDefault();

@@ -25,8 +25,10 @@ export class TestProfile {
     return JSON.parse(execFileSync(this.executable, [...this.globalFlags, ...commandArguments], { encoding: "utf8", stdio: "pipe" }));
   }
 
-  async startGateway(address = "127.0.0.1:0") {
-    const gateway = spawn(this.executable, [...this.globalFlags, "gateway", "--listen", address], {
+  /** @param {string[]} flags @param {Record<string, string>} variables of the environment */
+  async startGateway(address = "127.0.0.1:0", flags = [], variables = {}) {
+    const gateway = spawn(this.executable, [...this.globalFlags, "gateway", "--listen", address, ...flags], {
+      env: { ...process.env, ...variables },
       stdio: ["ignore", "pipe", "pipe"],
     });
     createInterface(gateway.stderr).on("line", (line) => {

@@ -150,8 +150,9 @@ interface HoldingsPage extends Page {
   ledgers: number[];
   retired_ledgers?: number[];
   receipts: Receipt[];
-  receipt_count: number;
-  totals_by_kind: KindTotal[];
+  receipt_count?: number;
+  totals_by_kind?: KindTotal[];
+  first_suspect_receipts?: Receipt[];
   taint_unverified: boolean;
 }
 
@@ -204,8 +205,8 @@ interface IncidentReport {
 
 interface ExposurePage extends Page {
   ledger: number;
-  receipt_count: number;
-  totals_by_kind: (Total & { class: string })[];
+  receipt_count?: number;
+  totals_by_kind?: (Total & { class: string })[];
   receipts: (Terms & {
     id: string;
     class: string;

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -87,11 +88,23 @@ func (v *View) ScanReceipts(cursor uint64, visit func(*message.ReceiptView) bool
 	return v.state.Receipts.Heads.Scan(cursor, func(key, head []byte) bool { return visit(decodeView(key, head)) })
 }
 
-// ScanReceiptRange visits the live receipts in the table slots from start up to end,
+// mayBeInWindow is true for a slot key, which does not start like its ID.
+func mayBeInWindow(window api.IDWindow, key []byte) bool {
+	return window.Contains(receipt.ID(key)) || receipt.ID(key).IsSlotKey()
+}
+
+// ScanReceiptRange visits the live receipts of window in the table slots from start up to end,
 // and reports whether no slot follows. The view is valid only during the call.
-func (v *View) ScanReceiptRange(start, end uint64, visit func(*message.ReceiptView)) (isLastRange bool) {
+func (v *View) ScanReceiptRange(window api.IDWindow, start, end uint64, visit func(*message.ReceiptView)) (isLastRange bool) {
 	decodeView := v.newViewDecoder()
-	return v.state.Receipts.Heads.ScanRange(start, end, func(key, head []byte) { visit(decodeView(key, head)) })
+	return v.state.Receipts.Heads.ScanRange(start, end, func(key, head []byte) {
+		if !mayBeInWindow(window, key) {
+			return
+		}
+		if view := decodeView(key, head); window.Contains(view.State.ID) {
+			visit(view)
+		}
+	})
 }
 
 // The summary of a record has summaryIsSet, summaryIsLocked if it has a lock, and other bits of its owner.
@@ -104,9 +117,26 @@ func summarizeOwner(owner *receipt.PublicKey) uint16 {
 	return binary.BigEndian.Uint16(owner[:])&^summaryIsLocked | summaryIsSet
 }
 
-// AppendOwnedIDs appends the keys of the live receipts that owner owns or, if isHolder, that are locked to it, in
-// the table slots from start up to end. It reports whether no slot follows. readCount is the number of records that it read.
-func (v *View) AppendOwnedIDs(ids []byte, owner receipt.PublicKey, isHolder bool, start, end uint64) (_ []byte, isLastRange bool, readCount int) {
+// OwnedIDs is the result of ListOwnedIDs.
+type OwnedIDs struct {
+	// Keys holds concatenated table keys.
+	Keys []byte
+	// IsLastRange reports that no slot follows.
+	IsLastRange bool
+	// KeyCount is the number of keys that were read, and RecordCount that of the whole records.
+	KeyCount, RecordCount int
+}
+
+// ListOwnedIDs returns the keys of the live receipts in window that owner owns or, if isHolder,
+// that are locked to it, in the table slots from start up to end.
+func (v *View) ListOwnedIDs(owner receipt.PublicKey, isHolder bool, window api.IDWindow, start, end uint64) (owned OwnedIDs) {
+	selectsKey := func(key []byte) bool {
+		isSelected := mayBeInWindow(window, key)
+		if isSelected {
+			owned.RecordCount++
+		}
+		return isSelected
+	}
 	// The owner may be in the tail, but StoreRecord always writes the head too.
 	summarize := func(key, head []byte) uint16 {
 		v.state.DecodeRecord(key, head, &v.buffer)
@@ -119,13 +149,13 @@ func (v *View) AppendOwnedIDs(ids []byte, owner receipt.PublicKey, isHolder bool
 	if isHolder {
 		summary, mask = summaryIsLocked, summaryIsLocked
 	}
-	isLastRange, readCount = v.state.Receipts.Heads.ScanMatching(start, end, summary, mask, summarize, func(key, head []byte) {
+	owned.IsLastRange, owned.KeyCount = v.state.Receipts.Heads.ScanMatching(start, end, summary, mask, selectsKey, summarize, func(key, head []byte) {
 		v.state.DecodeRecord(key, head, &v.buffer)
-		if found := &v.buffer.State; isHolder && found.Terms.IsLockedTo(owner) || !isHolder && found.Owner == owner {
-			ids = append(ids, key...)
+		if found := &v.buffer.State; window.Contains(found.ID) && (isHolder && found.Terms.IsLockedTo(owner) || !isHolder && found.Owner == owner) {
+			owned.Keys = append(owned.Keys, key...)
 		}
 	})
-	return ids, isLastRange, readCount
+	return owned
 }
 
 // CountTombstones returns the number of tombstones, in constant time.

@@ -1,0 +1,188 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/devnet"
+	"github.com/tevora-clearing/tessera/internal/testkit/inprocess"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+type testPage struct {
+	Receipts     []struct{ ID string }
+	Events       []json.RawMessage
+	ReceiptCount *int   `json:"receipt_count"`
+	NextCursor   string `json:"next_cursor"`
+}
+
+func newFixtureWithPartSize(t *testing.T, sdk *client.Client, profile identity.Profile, partSize int) *fixture {
+	g := newGateway(t.Context(), sdk, profile, "token")
+	g.memory.maxPartReceipts, g.memory.maxSummedReceipts = partSize, partSize
+	t.Cleanup(func() { requireNoError(t, g.settler.store.Close()) })
+	mux, log := g.newMux(), startRequestLog(t.Context(), io.Discard, g.metrics)
+	handler := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) { log.observeRequest(mux, response, request) })
+	return &fixture{gateway: g, t: t, ctx: t.Context(), handler: handler, token: "token"}
+}
+
+func (f *fixture) getPage(target string) (listed testPage) {
+	request, response := httptest.NewRequestWithContext(f.ctx, http.MethodGet, "/v1/"+target, nil), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+f.token)
+	f.handler.ServeHTTP(response, request)
+	if err := json.Unmarshal(response.Body.Bytes(), &listed); err != nil || response.Code != http.StatusOK {
+		f.t.Fatalf("%s: status is %d with body %s", target, response.Code, response.Body)
+	}
+	return listed
+}
+
+// listInTurn gets each page from the next of gateways, and calls betweenPages after each.
+func listInTurn(gateways []*fixture, target string, betweenPages func(index int)) (items []string) {
+	for index, cursor := 0, ""; index == 0 || cursor != ""; index++ {
+		listed := gateways[index%len(gateways)].getPage(target + "&cursor=" + cursor)
+		for _, found := range listed.Receipts {
+			items = append(items, found.ID)
+		}
+		for _, event := range listed.Events {
+			items = append(items, string(event))
+		}
+		cursor = listed.NextCursor
+		betweenPages(index)
+	}
+	return items
+}
+
+func TestGatewaysServeListsInTurn(t *testing.T) {
+	const receiptCount = 120
+	sdk, profile := inprocess.StartLedgers(t, devnet.Options{LedgerCount: 2})
+	_, err := profile.CreateKey("alice")
+	requireNoError(t, err)
+	for ledger := range label.LedgerID(2) {
+		for sdk.CheckRoute(t.Context(), sdk.BuildEndorse(ledger, nil, client.Options{})) != nil { // This waits for the ledger to start.
+			requireNoError(t, t.Context().Err())
+		}
+	}
+	whole, small := newFixtureWithPartSize(t, sdk, profile, 2*receiptCount), newFixtureWithPartSize(t, sdk, profile, 20)
+	var lines, ids []string
+	for index := range receiptCount {
+		lines = append(lines, formatTrade(fmt.Sprint("T", index), "issue", formatIssue("alice")))
+	}
+	for id, result := range whole.postBatch(lines...) {
+		if id != "" {
+			ids = append(ids, whole.requireResult(result, "SAVED").Receipts[0].ID)
+		}
+	}
+	slices.Sort(ids)
+	moveCounts := map[string]int{}
+	moveReceipt := func(id string) {
+		moveCounts[id]++
+		whole.postOperation("transfer", "", fmt.Sprintf(`"receipts": [%q], "to_ledger": %d`, id, moveCounts[id]%2), "SAVED")
+	}
+	for _, path := range []string{"owners/alice/holdings", "ledgers/0/exposure"} {
+		for _, gateways := range [][]*fixture{{whole, small}, {small, whole}, {small, newFixtureWithPartSize(t, sdk, profile, 30)}} {
+			// The last receipt of a page moves, or the first of the next.
+			listed := listInTurn(gateways, path+"?limit=17", func(index int) { moveReceipt(ids[min(17*index+16+index%2, receiptCount-1)]) })
+			if !slices.Equal(listed, ids) {
+				t.Errorf("%s has the receipts %v, expected %v", path, listed, ids)
+			}
+		}
+		short, long, summed := whole.getPage(path).ReceiptCount, small.getPage(path).ReceiptCount, small.getPage(path+"?totals=true").ReceiptCount
+		if short == nil || *short != receiptCount || long != nil || summed == nil || *summed != receiptCount {
+			t.Errorf("%s has the counts %v, %v and %v, expected %d except in a long list without totals", path, short, long, summed, receiptCount)
+		}
+	}
+	history := "receipts/" + ids[16] + "/history?limit="
+	if listed, expected := listInTurn([]*fixture{whole, small}, history+"3", func(int) {}), listInTurn([]*fixture{whole}, history+"1000", func(int) {}); len(listed) < 4 || !slices.Equal(listed, expected) {
+		t.Errorf("the history has the events %v, expected %v", listed, expected)
+	}
+	for _, id := range ids[:3] {
+		moveReceipt(id)
+	}
+	first := whole.getPage("owners/alice/holdings?ledger=1&limit=1")
+	if rest, all := small.getPage("owners/alice/holdings?cursor="+first.NextCursor), whole.getPage("owners/alice/holdings?ledger=1"); !slices.Equal(rest.Receipts, all.Receipts[1:]) {
+		t.Errorf("the second page of ledger 1 has %v, expected %v", rest.Receipts, all.Receipts[1:])
+	}
+}
+
+// fakeList is a list of one part. Its items are an ID and a ledger.
+type fakeList struct {
+	items       [][2]byte
+	suspectIDs  []byte
+	unavailable label.Set
+}
+
+// getPage uses a new gateway, which has no part in its cache.
+func (l *fakeList) getPage(t *testing.T, cursor *string) (items [][2]byte, next *string, _ error) {
+	g := &gateway{memory: newMemoryBudget(1 << 30)}
+	ctx := context.WithValue(t.Context(), callKey{}, &call{memory: g.memory.newReservation("")})
+	list, err := parseListRequest(httptest.NewRequestWithContext(ctx, http.MethodGet, "/list?limit=1&cursor="+*cursor, nil))
+	requireNoError(t, err)
+	pager := receiptPager[[2]byte]{
+		listRequest: list, gateway: g, newTotals: func() receiptTotals[[2]byte] { return l },
+		readPart: func(_ context.Context, cursor api.ListCursor, _ int) (*receiptPart[[2]byte], error) {
+			cursor.Unavailable = l.unavailable
+			return &receiptPart[[2]byte]{items: slices.Clone(l.items), cursor: cursor, fields: map[string]any{}}, nil
+		},
+		getID:     func(item [2]byte) receipt.ID { return receipt.ID{item[0]} },
+		locate:    func(item [2]byte) copyLocation { return copyLocation{Ledger: label.LedgerID(item[1])} },
+		isSuspect: func(item [2]byte) bool { return slices.Contains(l.suspectIDs, item[0]) },
+	}
+	items, fields, err := pager.getPage()
+	next, _ = fields["next_cursor"].(*string)
+	return items, next, err
+}
+
+func (*fakeList) addReceipts([][2]byte)     {}
+func (*fakeList) getFields() map[string]any { return nil }
+
+func TestPagesKeepCopiesAndSuspectOrder(t *testing.T) {
+	list := fakeList{items: [][2]byte{{1, 0}, {2, 1}, {2, 0}, {3, 0}, {4, 0}}, suspectIDs: []byte{3}}
+	var listed [][2]byte
+	for cursor := new(""); cursor != nil; {
+		items, next, err := list.getPage(t, cursor)
+		requireNoError(t, err)
+		listed, cursor = append(listed, items...), next
+	}
+	if expected := [][2]byte{{3, 0}, {1, 0}, {2, 0}, {2, 1}, {4, 0}}; !slices.Equal(listed, expected) {
+		t.Errorf("the items are %v, expected %v", listed, expected)
+	}
+}
+
+func TestLaterPageFailsInsteadOfOmittingReceipts(t *testing.T) {
+	for expected, change := range map[error]func(*fakeList){
+		errCursorExpired:      func(list *fakeList) { list.suspectIDs = []byte{1, 2} },
+		client.ErrUnavailable: func(list *fakeList) { list.unavailable.Add(1) },
+	} {
+		list := fakeList{items: [][2]byte{{1, 0}, {2, 0}, {3, 1}}, suspectIDs: []byte{2}}
+		_, cursor, err := list.getPage(t, new(""))
+		requireNoError(t, err)
+		change(&list)
+		if _, _, err := list.getPage(t, cursor); !errors.Is(err, expected) {
+			t.Errorf("error is %v, expected %v", err, expected)
+		}
+	}
+}
+
+func TestListCacheKeepsLatestListsWithinItsSize(t *testing.T) {
+	cache := listCache{maxBytes: 10}
+	for _, id := range strings.Fields("a b c c") {
+		cache.storeList(listCacheKey{id: id}, id, 4)
+	}
+	cache.storeList(listCacheKey{id: "d"}, "d", 11)
+	for id, expected := range map[string]any{"a": nil, "b": "b", "c": "c", "d": nil} {
+		if actual := cache.findList(listCacheKey{id: id}); actual != expected {
+			t.Errorf("list %s is %v, expected %v", id, actual, expected)
+		}
+	}
+}
