@@ -24,7 +24,7 @@ One owner of 2 million receipts, 4 ledgers, on a machine with a load average of 
 | The gateway's peak memory after them | 2,866 MiB | 95 MiB |
 | First page of 10,000 | 6.5 s | 0.35 s |
 | First page of the exposure | 6.5 s | 0.28 s |
-| `holdings`: first line; whole list; peak memory | 4.5 s; 6.6 s; 1,740 MiB | 0.12 s; 11.7 s; 197 MiB |
+| `holdings`: first line; whole list; peak memory | 4.5 s; 6.6 s; 1,740 MiB | 0.12 s; 11.7 s; 197 MiB. With the next part read during the output, under less load: 0.11 to 0.28 s; 6.8 to 7.3 s; 219 MiB |
 | All 200 pages from two gateways in turn | fails | 87 s, each receipt once; peaks of 664 and 574 MiB |
 | Totals | with the first page | 7.8 s; 1,454 MiB, because parts for totals get 1/16 of the machine's memory |
 
