@@ -91,7 +91,7 @@ func (p *Pool) IsVerifyingArrivalBefore(limit clock.Instant) bool {
 // AdmitArrivals verifies the arrivals and moves the new ones to the queue: a small batch at once, and a large
 // one in a later event. It does nothing while a batch is in the background, so that requests keep their order.
 func (p *Pool) AdmitArrivals() {
-	p.StartVerification()
+	p.startVerification()
 	if len(p.arrivals) > 0 && len(p.verifying) == 0 {
 		batch := p.takeBatch()
 		p.batchedCount += len(batch)
@@ -99,8 +99,8 @@ func (p *Pool) AdmitArrivals() {
 	}
 }
 
-// StartVerification is AdmitArrivals for a large batch only.
-func (p *Pool) StartVerification() {
+// startVerification is AdmitArrivals for a large batch only.
+func (p *Pool) startVerification() {
 	if len(p.verifying) > 0 || !p.hasBackgroundBatch() {
 		return
 	}
@@ -112,7 +112,7 @@ func (p *Pool) StartVerification() {
 	var verified *verifiedBatch
 	p.loop.RunWithoutTables(func() { verified = p.verifyBatch(batch) }, func() {
 		p.verifying = nil
-		p.StartVerification()
+		p.startVerification()
 		p.checkBatch(verified)
 	})
 }

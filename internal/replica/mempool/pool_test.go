@@ -140,7 +140,7 @@ func TestBatchesAreVerifiedDuringAnExecutionAndAdmittedAfterIt(t *testing.T) {
 	finishExecution := f.host.StartExecution()
 	for number := range requestCount {
 		f.HandleSubmit(f.client.Reply, f.encodeRead(number))
-		f.StartVerification()
+		f.startVerification()
 		f.host.FinishTasks()
 	}
 	if f.QueuedCount() != 0 || f.Len() != requestCount {
