@@ -195,6 +195,9 @@ func (c *OrderChecker) ObserveEvent(ledger label.LedgerID, now receipt.Timestamp
 		if !record.hasValidHeader() {
 			return ConditionsEnforced.Errorf("%v is settled, but its header names the issuers %v or wrong counts", record, record.order.Header.Issuers)
 		}
+		if _, err := receipt.ApplyOrder(record.id, record.order, record.inputs); err != nil {
+			return ConditionsEnforced.Errorf("%v is settled, but it does not apply as a whole: %v", record, err)
+		}
 		record.isPersisted = true
 		if record.issuers.Contains(ledger) {
 			return c.recordRegistration(ledger, record, now)
@@ -233,14 +236,14 @@ func (c *OrderChecker) recordRegistration(issuer label.LedgerID, record *orderRe
 	return record.checkDecision()
 }
 
-// isAuthorizedAt checks the inputs of record that carry the backing of issuer.
+// isAuthorizedAt checks the inputs of record that carry the backing of issuer. No signer can authorize an invalid item.
 func (c *OrderChecker) isAuthorizedAt(issuer label.LedgerID, record *orderRecord, now receipt.Timestamp) bool {
 	inputs := record.inputs
 	for index := range record.order.Items {
 		item := &record.order.Items[index]
 		outputs := computeItemOutputs(record.id, record.order, index, inputs[:len(item.Inputs)])
 		for _, input := range inputs[:len(item.Inputs)] {
-			if input.Backing.Contains(issuer) && !c.hasRequiredSigners(record.order, item.Type, &input, outputs, now) {
+			if input.Backing.Contains(issuer) && (len(outputs) == 0 || !c.hasRequiredSigners(record.order, item.Type, &input, outputs, now)) {
 				return false
 			}
 		}
