@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -35,7 +36,7 @@ type OwnerFreeze struct {
 	Unreached []UnreachedReceipt
 	// Unavailable holds the ledgers that did not answer, where the owner may hold further receipts.
 	Unavailable label.Set
-	// Orders are the submitted freezes.
+	// Orders are the submitted freezes and splits by issuer.
 	Orders []Submission
 	// SuspensionID is that of a saved suspension, and SuspendedUntil when the last one ends.
 	SuspensionID   receipt.OrderID
@@ -47,7 +48,9 @@ type UnreachedReceipt struct {
 	ID receipt.ID
 	// IsSpent means that an order had settled, which stands. Otherwise the owner may still hold the receipt.
 	IsSpent bool
-	Cause   string
+	// HasRetiredIssuer means that no order can freeze the receipt any more.
+	HasRetiredIssuer bool
+	Cause            string
 }
 
 // IsComplete reports whether all that the owner holds is frozen.
@@ -74,15 +77,18 @@ type freezeTarget struct {
 	view *message.ReceiptView
 	// hasFailed means that another attempt would fail too.
 	hasFailed bool
+	// needsSplit means that the freeze has failed because one of several issuers is down or retired.
+	needsSplit bool
 }
 
 // FreezeOwner freezes all that owner holds, with options.Reference. It first suspends the owner: each ledger refuses
 // the owner's own orders during the call, and for up to options.Lifetime after it. It then cancels the open orders, and
-// freezes the holdings until a listing shows no other. The client needs an auditor's certificate. The call can be repeated.
+// freezes the holdings until a listing shows no other. If one of a receipt's issuers is down or retired,
+// it splits that receipt by issuer, and freezes the others' parts. The client needs an auditor's certificate. The call can be repeated.
 func (c *Client) FreezeOwner(ctx context.Context, owner receipt.PublicKey, authority Signer, options Options) (OwnerFreeze, error) {
 	ledgers := c.ListLedgers(ctx)
 	switch {
-	case options.Reference == "":
+	case strings.TrimSpace(options.Reference) == "":
 		return OwnerFreeze{}, errMissingFreezeReference
 	case authority.PublicKey() != c.Manifest().AuthorityKey:
 		return OwnerFreeze{}, fmt.Errorf("%w: %v is not the authority's current key", ErrPermissionDenied, receipt.PublicKey(authority.PublicKey()).Address())
@@ -154,6 +160,9 @@ func (f *ownerFreezer) runRounds(ctx context.Context, ledgers label.Set) error {
 		if err := steps.Wait(); err != nil {
 			return err
 		}
+		if err := f.splitByIssuer(ctx); err != nil {
+			return err
+		}
 		if round > 0 {
 			timing.Sleep(ctx, computeBackoff(round-1))
 		}
@@ -216,7 +225,35 @@ func (f *ownerFreezer) freezeStates(ctx context.Context, statesByIssuers map[lab
 				target.view = &outcome.Receipts[index]
 			} else {
 				target.Cause, target.hasFailed = "the freezing "+f.describeOutcome(outcome), !hasChangedInput
+				target.needsSplit = outcome.Reason == message.ReasonIssuerUnresponsive && len(state.Backing) > 1
 			}
+		}
+	}
+	return nil
+}
+
+// splitByIssuer replaces the targets that need it by parts, which the next listing shows. Otherwise the owner could do
+// that after the suspension, and sell the parts of the other issuers. No other step may run at the same time.
+func (f *ownerFreezer) splitByIssuer(ctx context.Context) error {
+	options := f.options
+	options.AllowTainted, options.CanSign = true, func(key receipt.PublicKey) bool { return key == f.authority.PublicKey() }
+	var requests []*Request
+	for _, target := range f.receipts {
+		if !target.needsSplit {
+			continue
+		}
+		request, err := f.client.BuildSplitByIssuer(target.view.State, options)
+		if err != nil {
+			return err
+		}
+		request.Sign(f.authority)
+		requests, target.needsSplit = append(requests, request), false
+	}
+	submissions := f.client.SubmitAll(ctx, requests)
+	f.result.Orders = append(f.result.Orders, submissions...)
+	for _, submission := range submissions {
+		if submission.Outcome.Status == Saved {
+			delete(f.receipts, submission.Request.InputStates[0].ID)
 		}
 	}
 	return nil
@@ -263,6 +300,10 @@ func (f *ownerFreezer) buildResult() OwnerFreeze {
 		if target := f.receipts[id]; target.view.State.Terms.HasFreeze() && !target.IsSpent {
 			f.result.Frozen = append(f.result.Frozen, *target.view)
 		} else {
+			target.HasRetiredIssuer = !target.IsSpent && target.view.State.Backing.Issuers().IsSubsetOf(f.client.keyring.RetiredLedgers())
+			if target.HasRetiredIssuer {
+				target.Cause = "its issuer is retired, so no order can freeze it"
+			}
 			f.result.Unreached = append(f.result.Unreached, target.UnreachedReceipt)
 		}
 	}

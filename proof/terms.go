@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -113,11 +114,27 @@ func (m *Manifest) ExplainRefusal(reason message.Reason, order *receipt.Order, s
 	// The ledger's clock differed from now, so the extremes follow.
 	for _, ledgerTime := range []receipt.Timestamp{now, 0, receipt.Never} {
 		for position, input := range order.Inputs {
-			state := statesByID[input.ID]
-			if state != nil && input.Matches(state) && m.CheckTerms(&order.Header, &order.Items[position.Item], position.Index, state, ledgerTime) == reason {
+			item, state := &order.Items[position.Item], statesByID[input.ID]
+			switch {
+			case state == nil || !input.Matches(state) || m.CheckTerms(&order.Header, item, position.Index, state, ledgerTime) != reason:
+			case reason == message.ReasonLocked:
+				return cmp.Or(explainLockedItem(item, input, state, now), m.ExplainTerms(reason, state))
+			default:
 				return m.ExplainTerms(reason, state)
 			}
 		}
+	}
+	return ""
+}
+
+// explainLockedItem is empty if the signature of the holder is what item lacks for the locked state.
+func explainLockedItem(item *receipt.Item, input *receipt.Input, state *receipt.State, now receipt.Timestamp) string {
+	lock := &state.Terms.Lock
+	switch {
+	case !input.HasSigner(state.Owner) && (item.Type == receipt.Split || lock.IsExpired(now)):
+		return fmt.Sprintf("receipt %v is locked (%v), and this %v needs the signature of its owner %v", state.ID, lock.Purpose, item.Type, state.Owner.Address())
+	case item.Type == receipt.Merge || item.Terms != nil:
+		return fmt.Sprintf("receipt %v is locked (%v), so its holder %v must unlock it first", state.ID, lock.Purpose, lock.Holder.Address())
 	}
 	return ""
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -56,7 +57,8 @@ func newBatchOrder(manifest *proof.Manifest, submission *client.Submission) Batc
 	return order
 }
 
-// OwnerFreeze is the JSON form of a freeze by owner. It is SAVED if all that the owner holds is frozen, and otherwise PENDING.
+// OwnerFreeze is the JSON form of a freeze by owner. It is SAVED if all that the owner holds is frozen, REFUSED if only
+// receipts of retired issuers remain, and otherwise PENDING.
 // Receipts has the frozen receipts. OrderID is that of the first saved order or, if none was needed, of a suspension.
 type OwnerFreeze struct {
 	BatchOutcome
@@ -68,9 +70,10 @@ type OwnerFreeze struct {
 
 // UnreachedReceipt is the JSON form of client.UnreachedReceipt.
 type UnreachedReceipt struct {
-	ID      receipt.ID `json:"id"`
-	IsSpent bool       `json:"spent"`
-	Cause   string     `json:"reason"`
+	ID               receipt.ID `json:"id"`
+	IsSpent          bool       `json:"spent"`
+	HasRetiredIssuer bool       `json:"issuer_retired"`
+	Cause            string     `json:"reason"`
 }
 
 // NewOwnerFreeze returns the JSON form of freeze, which has reference.
@@ -85,14 +88,22 @@ func NewOwnerFreeze(manifest *proof.Manifest, freeze *client.OwnerFreeze, refere
 		}
 	}
 	summary.OrderID = cmp.Or(summary.OrderID, freeze.SuspensionID)
-	heldCount := 0
+	heldCount, retiredCount := 0, 0
 	for _, unreached := range freeze.Unreached {
 		result.Unreached = append(result.Unreached, UnreachedReceipt(unreached))
 		if !unreached.IsSpent {
 			heldCount++
 		}
+		if unreached.HasRetiredIssuer {
+			retiredCount++
+		}
 	}
-	if !freeze.IsComplete() {
+	switch {
+	case freeze.IsComplete():
+	case freeze.Unavailable.IsEmpty() && heldCount == retiredCount:
+		summary.Outcome = client.Refused.String()
+		summary.Reason = fmt.Sprintf("%v: all is frozen except %d receipts whose issuer is retired, which no order can freeze", message.ReasonIssuerUnresponsive, retiredCount)
+	default:
 		summary.Outcome = client.Pending.String()
 		summary.Reason = fmt.Sprintf("the freeze is incomplete, so repeat it; receipts not frozen: %d; ledgers that did not answer: %s", heldCount, DescribeLedgers(manifest, freeze.Unavailable))
 	}

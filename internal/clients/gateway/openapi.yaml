@@ -143,6 +143,7 @@ paths:
       responses:
         "200": {description: All that the owner holds is frozen., content: {application/json: {schema: {$ref: "#/components/schemas/OwnerFreeze"}}}}
         "202": {description: The freeze is incomplete. Repeat the request., content: {application/json: {schema: {$ref: "#/components/schemas/OwnerFreeze"}}}}
+        "409": {description: All is frozen except receipts whose issuer is retired., content: {application/json: {schema: {$ref: "#/components/schemas/OwnerFreeze"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/endorsements:
     post:
@@ -606,7 +607,7 @@ components:
       properties:
         holder: {$ref: "#/components/schemas/OwnerName"}
         purpose: {$ref: "#/components/schemas/Purpose"}
-        expires: {type: string, examples: [12h, 90d], description: A duration from now. Without it the lock lasts until its holder ends it.}
+        expires: {type: string, minLength: 1, examples: [12h, 90d], description: A duration from now. Without it the lock lasts until its holder ends it.}
     NewLock:
       type: object
       allOf: [{$ref: "#/components/schemas/Selection"}, {$ref: "#/components/schemas/LockTerms"}]
@@ -705,8 +706,11 @@ components:
         suspended_until: {$ref: "#/components/schemas/Time", description: The ledgers refuse the owner's own orders until then.}
         unreached:
           type: array
-          description: The receipts that the request saw and did not freeze. A spent one went in an order that had already settled.
-          items: {type: object, required: [id, spent, reason], properties: {id: {$ref: "#/components/schemas/ReceiptID"}, spent: {type: boolean}, reason: {type: string}}}
+          description: The receipts that the request saw and did not freeze. A spent one went in an order that had already settled. No order can freeze one whose issuer is retired.
+          items:
+            type: object
+            required: [id, spent, issuer_retired, reason]
+            properties: {id: {$ref: "#/components/schemas/ReceiptID"}, spent: {type: boolean}, issuer_retired: {type: boolean}, reason: {type: string}}
     ProvenTrade:
       allOf: [{$ref: "#/components/schemas/Outcome"}]
       required: [order, certified_by, height, settled_at]
@@ -993,7 +997,7 @@ components:
       required: [type, inputs, outputs]
       properties:
         type: {enum: [transfer, merge, split, redeem]}
-        change: {enum: [lock, unlock, holder-transfer, freeze, unfreeze, reassign], description: What a transfer does to the terms.}
+        change: {enum: [lock, transfer-and-lock, unlock, holder-transfer, freeze, unfreeze, reassign], description: What a transfer does to the terms.}
         inputs: {type: array, items: {$ref: "#/components/schemas/State"}}
         outputs: {type: array, items: {$ref: "#/components/schemas/State"}}
     Order:

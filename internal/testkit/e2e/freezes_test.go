@@ -27,6 +27,7 @@ func TestFreezes(t *testing.T) {
 	p.runSubtest(t, "lost key", testReassignmentAfterLostKey)
 	p.runSubtest(t, "owner with an open order", testFreezeOfOwnerWithOpenOrder)
 	p.runSubtest(t, "owner who keeps selling", testFreezeOfOwnerWhoKeepsSelling)
+	p.runSubtest(t, "holder who sells first", testFreezeOfOwnerWhoseHolderSellsFirst)
 	p.runSubtest(t, "longer notice period", testLongerNoticePeriod)
 	p.devnet.runCommand("reconcile")
 }
@@ -150,6 +151,50 @@ func testFreezeOfOwnerWhoKeepsSelling(t *testing.T, p *termsParties) {
 	}
 }
 
+// observedSigner calls beforeSigning before each signature.
+type observedSigner struct {
+	client.Signer
+	beforeSigning func()
+}
+
+func (s observedSigner) Sign(digest [32]byte) [64]byte {
+	s.beforeSigning()
+	return s.Signer.Sign(digest)
+}
+
+// testFreezeOfOwnerWhoseHolderSellsFirst sells a receipt between the first listing and the order that would freeze it.
+func testFreezeOfOwnerWhoseHolderSellsFirst(t *testing.T, p *termsParties) {
+	member := p.devnet.newOwner()
+	sold, kept := member.issueReceipt(0), member.issueReceipt(0)
+	requests, err := member.sdk.BuildLock([]receipt.State{sold}, receipt.Lock{Holder: parsePublicKey(t, p.addresses["bank"]), Purpose: receipt.PurposePledge}, client.Options{})
+	requireNoError(t, err)
+	requests[0].Sign(member.signer)
+	member.requireSaved(requests[0])
+	manifest := member.sdk.Manifest()
+	authority, err := client.LoadSigner(p.devnet.directory, manifest.AuthorityKey)
+	requireNoError(t, err)
+	signatureCount := 0
+	sellAfterSuspensions := func() {
+		signatureCount++
+		if signatureCount == len(manifest.Ledgers)+1 {
+			p.bank.runCommand("transfer", sold.ID.String(), "--to-ledger", "1", "--to-owner", "bank")
+		}
+	}
+	freeze, err := member.sdk.FreezeOwner(newContext(t), sold.Owner, observedSigner{authority, sellAfterSuspensions}, client.Options{Reference: "default", Lifetime: time.Hour / 2})
+	requireNoError(t, err)
+	result := display.NewOwnerFreeze(manifest, &freeze, "default")
+	requireDeepEqual(t, "outcome and frozen receipts", []any{result.Outcome.Outcome, listReceiptIDs(result.Receipts)}, []any{"SAVED", []string{kept.ID.String()}})
+	encoded, err := json.Marshal(result)
+	requireNoError(t, err)
+	requireContains(t, string(encoded), fmt.Sprintf(`"unreached":[{"id":"%v","spent":true,`, sold.ID))
+}
+
+func parsePublicKey(t *testing.T, addressText string) receipt.PublicKey {
+	address, err := receipt.ParseAddress(addressText)
+	requireNoError(t, err)
+	return address.PublicKey()
+}
+
 func testLongerNoticePeriod(t *testing.T, p *termsParties) {
 	requireContains(t, p.devnet.requireExitCode(1, "manifest", "set-notice-period", "1s").stderr, "notice period")
 	id := p.issueToSeller("0")
@@ -188,6 +233,26 @@ func TestTermsDuringAnOutageAndAfterARetirement(t *testing.T) {
 	p.seller.requireRefusal("indivisible", "LME-1", "split", lot, "--quantity", "1t")
 	p.bank.runCommand("transfer", pledged, "--to-ledger", "2", "--to-owner", "bank")
 	p.devnet.runCommand("reconcile")
+}
+
+// The owner could otherwise split the receipt by issuer after the suspension, and sell the metal of the remaining issuer.
+func TestFreezeOfOwnerSeparatesTheMetalOfARetiredIssuer(t *testing.T) {
+	t.Parallel()
+	p, network := startTermsNetwork(t)
+	merged := p.seller.runForOutcome(0, "merge", p.issueToSeller("0"), p.issueToSeller("1"), "--to-ledger", "2").Receipts[0].ID.String()
+	p.pledgeToBank(merged)
+	killLedger(t, network, 1)
+	p.devnet.runCommand("ledger", "retire", "1", "--reason", "destroyed", "--yes", "--force")
+
+	var freeze display.OwnerFreeze
+	result := p.devnet.requireExitCode(3, "freeze", "--owner", p.addresses["seller"], "--reference", "default", "--json")
+	requireNoError(t, json.Unmarshal([]byte(result.stdout), &freeze))
+	requireDeepEqual(t, "counts of frozen and unreached receipts", [2]int{len(freeze.Receipts), len(freeze.Unreached)}, [2]int{1, 1})
+	frozen, unreached := p.showReceipt(freeze.Receipts[0].ID.String()), p.showReceipt(freeze.Unreached[0].ID.String())
+	p.requireTerms(frozen, "seller", "bank", "default")
+	p.requireTerms(unreached, "seller", "bank", "")
+	requireDeepEqual(t, "issuers", [2]label.LedgerID{frozen.Backing[0].Issuer, unreached.Backing[0].Issuer}, [2]label.LedgerID{0, 1})
+	requireContains(t, freeze.Reason, "issuer is retired")
 }
 
 func killLedger(t *testing.T, network *devnet.Network, ledger label.LedgerID) {

@@ -52,7 +52,9 @@ func testEnforcedAndReleasedPledges(t *testing.T, p *termsParties) {
 		requireDeepEqual(t, "recorded", *refused.Recorded, true)
 		p.seller.requireRefusal("locked", bank, "order", "status", refused.OrderID.String())
 	}
-	p.bank.requireRefusal("locked", "", "split", enforced, "--quantity", "1t")
+	p.bank.requireRefusal("locked", "the signature of its owner "+p.addresses["seller"], "split", enforced, "--quantity", "1t")
+	p.bank.requireRefusal("locked", "must unlock it first", "merge", enforced, released, "--to-ledger", "1")
+	p.bank.requireRefusal("locked", "must unlock it first", "lock", enforced, "--holder", buyer, "--purpose", "pledge")
 	requireContains(t, p.buyer.requireExitCode(1, "transfer", enforced, "--to-ledger", "2", "--to-owner", "buyer").stderr, "sign as the lock's holder")
 
 	sale := p.bank.runForOutcome(0, "transfer", enforced, "--to-ledger", "2", "--to-owner", buyer)
@@ -67,11 +69,10 @@ func testEnforcedAndReleasedPledges(t *testing.T, p *termsParties) {
 }
 
 func requireHolderFeed(t *testing.T, p *termsParties, expectedOrders ...receipt.OrderID) {
-	address, err := receipt.ParseAddress(p.addresses["bank"])
+	bank := parsePublicKey(t, p.addresses["bank"])
+	signer, err := client.LoadSigner(p.bank.directory, bank)
 	requireNoError(t, err)
-	signer, err := client.LoadSigner(p.bank.directory, address.PublicKey())
-	requireNoError(t, err)
-	sdk, holder, position := p.bank.openClient(), client.Owner{PublicKey: address.PublicKey(), Signer: signer, AsHolder: true}, client.FeedPosition{}
+	sdk, holder, position := p.bank.openClient(), client.Owner{PublicKey: bank, Signer: signer, AsHolder: true}, client.FeedPosition{}
 	page, err := sdk.ResumeFeed(newContext(t), holder, sdk.ListLedgers(t.Context()), &position, 100)
 	requireNoError(t, err)
 	var settled string
