@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tevora-clearing/tessera/receipt"
@@ -33,7 +34,7 @@ func (c *Client) BuildUnlock(states []receipt.State, options Options) ([]*Reques
 
 // BuildFreeze returns the orders that freeze states, with options.Reference, from the orders' deadline on. The authority signs.
 func (c *Client) BuildFreeze(states []receipt.State, options Options) ([]*Request, error) {
-	if options.Reference == "" {
+	if strings.TrimSpace(options.Reference) == "" {
 		return nil, errMissingFreezeReference
 	}
 	return c.buildAsAuthority(states, receipt.RuleFreeze, options, func(item *receipt.Item, deadline receipt.Timestamp) {

@@ -37,10 +37,7 @@ func addLockFlags(command *cobra.Command, terms *wallet.LockTerms) {
 	flags := command.Flags()
 	flags.StringVar(&terms.Holder, "holder", "", "who controls the locked receipts, by address or by the name of a key or contact")
 	flags.StringVar(&terms.Purpose, "purpose", "", "purpose of the lock: pledge, delivery or load-out")
-	flags.Func("expires", "`duration`, such as 12h or 30d, after which the owner controls the receipts again (default: never)", func(text string) error {
-		terms.Expires = text
-		return new(periodFlag).Set(text) // An unset variable must not make a lock without an expiry.
-	})
+	flags.Func("expires", "`duration`, such as 12h or 30d, after which the owner controls the receipts again (default: never)", terms.Expires.Set)
 }
 
 func newLockCommand(env *environment) *cobra.Command {

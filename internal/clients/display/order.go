@@ -35,7 +35,7 @@ type OrderItem struct {
 	Type    string          `json:"type"`
 	Inputs  []receipt.State `json:"inputs"`
 	Outputs []receipt.State `json:"outputs"`
-	// Change is set for a transfer that changes terms: lock, unlock, holder-transfer, freeze, unfreeze or reassign.
+	// Change is set for a transfer that changes terms: lock, transfer-and-lock, unlock, holder-transfer, freeze, unfreeze or reassign.
 	Change string `json:"change,omitempty"`
 }
 
@@ -43,8 +43,10 @@ func describeChange(item *receipt.Item, destination label.LedgerID) string {
 	input := &item.Inputs[0]
 	isInPlace := item.Type == receipt.Transfer && item.Owner == input.Owner && input.Source == destination
 	switch rule := input.GetRule(); {
-	case item.Terms.HasLock():
+	case item.Terms.HasLock() && isInPlace:
 		return "lock"
+	case item.Terms.HasLock():
+		return "transfer-and-lock"
 	case item.Terms.HasFreeze():
 		return "freeze"
 	case rule == receipt.RuleFreeze:

@@ -41,6 +41,8 @@ func explainTerms(manifest *proof.Manifest, terms *receipt.Terms) (sentences []s
 	case !terms.HasLock():
 	case terms.Lock.IsExpired(receipt.NewTimestamp(time.Now())):
 		sentences = append(sentences, "The lock has expired, so the owner no longer needs the signature of its holder.")
+	case terms.HasFreeze():
+		sentences = append(sentences, "LOCKED: once the freeze ends, only the lock's holder can sell this receipt.")
 	default:
 		sentences = append(sentences, "LOCKED: the owner cannot sell this receipt. The lock's holder can, without the owner's signature.")
 	}

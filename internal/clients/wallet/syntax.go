@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -42,7 +43,7 @@ func CheckSyntax(operation Operation) error {
 		_, err := typed.parseLock()
 		return cmp.Or(err, typed.checkSelection())
 	case *Freeze:
-		return cmp.Or(requireField("reference", typed.Reference), typed.checkSelection())
+		return cmp.Or(requireField("reference", strings.TrimSpace(typed.Reference)), typed.checkSelection())
 	case *Reassign:
 		return cmp.Or(requireField("to_owner", typed.ToOwner), typed.checkSelection())
 	case BatchOperation:

@@ -56,10 +56,27 @@ func selectElements[T any](list []T, indexes []int) (selected []T) {
 
 // LockTerms describe a new lock.
 type LockTerms struct {
-	Holder  string `json:"holder"`
-	Purpose string `json:"purpose"`
-	// Expires is a duration from now, such as "30d". Empty means never.
-	Expires string `json:"expires"`
+	Holder  string     `json:"holder"`
+	Purpose string     `json:"purpose"`
+	Expires LockPeriod `json:"expires"`
+}
+
+// LockPeriod is a duration from now, such as "30d". The zero value means that the lock never expires.
+type LockPeriod string
+
+// Set rejects empty text, so that a caller's unset variable cannot make a lock without an expiry.
+func (p *LockPeriod) Set(text string) error {
+	*p = LockPeriod(text)
+	_, err := termsform.ParsePeriod(text)
+	return err
+}
+
+// UnmarshalText calls Set.
+func (p *LockPeriod) UnmarshalText(text []byte) error {
+	if err := p.Set(string(text)); err != nil {
+		return fmt.Errorf("expires: %w", err)
+	}
+	return nil
 }
 
 // parseLock returns the lock without its holder.
@@ -72,7 +89,7 @@ func (t *LockTerms) parseLock() (lock receipt.Lock, err error) {
 		return lock, newValueError(err)
 	}
 	if t.Expires != "" {
-		period, err := termsform.ParsePeriod(t.Expires)
+		period, err := termsform.ParsePeriod(string(t.Expires))
 		if err != nil {
 			return lock, newValueError(fmt.Errorf("expires: %w", err))
 		}

@@ -20,12 +20,13 @@ export function createTermsBadges({ lock, freeze, indivisible }, warrant = "") {
   ];
 }
 
-/** @param {ReceiptLock} lock */
-function createLockNotice(lock) {
+/** @param {ReceiptLock} lock @param {boolean} isFrozen */
+function createLockNotice(lock, isFrozen) {
   const holder = createLink("holdings/holder", lock.holder_address, formatOwner(lock.holder_address));
   const expiry = lock.expires_at === null ? [", without an expiry"] : [" until ", createTime(lock.expires_at), " UTC"];
   const details = ["Locked to ", holder, ` for ${lock.purpose}`, ...expiry, "."];
-  if (hasExpired(lock)) return createNotice("The lock has expired, so the owner alone can sell this receipt.", "", ...details);
+  if (hasExpired(lock)) return createNotice("The lock has expired, so the owner no longer needs its holder.", "", ...details);
+  if (isFrozen) return createNotice("Locked: once the freeze ends, only the lock's holder can sell this receipt.", "warning", ...details);
   return createNotice("Locked: the owner cannot sell this receipt, and the lock's holder can.", "warning", ...details);
 }
 
@@ -38,5 +39,5 @@ function createFreezeNotice({ reference, since }) {
 
 /** @param {Terms} terms @returns {Content[]} */
 export function createTermsNotices({ lock, freeze }) {
-  return [freeze ? createFreezeNotice(freeze) : "", lock ? createLockNotice(lock) : ""];
+  return [freeze ? createFreezeNotice(freeze) : "", lock ? createLockNotice(lock, freeze !== undefined) : ""];
 }
