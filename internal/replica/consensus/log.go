@@ -97,7 +97,8 @@ func (c *Core) maybeSyncLog() bool {
 	hasNewLock, slotCount := c.lock != c.syncedLock, len(c.round.slots)
 	// With an empty chain, coverPrepare syncs on demand.
 	limitsWindow := slotCount > 0 && c.syncedHeight < c.CommittedHeight() && !c.isPrepareCovered(c.getProposalHeight())
-	if c.IsLogBusy() || c.err != nil || !hasNewLock && !limitsWindow && c.unsyncedBytes <= maxUnsyncedBytes {
+	delaysVote := c.lock != nil && c.awaitsSyncedParent(c.lockedBlocks[0])
+	if c.IsLogBusy() || c.err != nil || !hasNewLock && !limitsWindow && !delaysVote && c.unsyncedBytes <= maxUnsyncedBytes {
 		return false
 	}
 	// With other blocks in progress, the Core has work during the sync of a small one too.

@@ -176,7 +176,7 @@ func (c *Core) maybeVote() {
 	}
 	for height := c.getNextHeight(); height <= min(c.syncedLock.Height, c.getExecutedHeight()); height++ {
 		s, executed := c.getSlot(height), c.executed[c.getOffset(height)]
-		if executed.block.Hash() != s.block.Hash() || s.needsConfirmation(executed.block) {
+		if executed.block.Hash() != s.block.Hash() || s.needsConfirmation(executed.block) || c.awaitsSyncedParent(s.block) {
 			return
 		}
 		if c.hasSigned(&s.votes) {

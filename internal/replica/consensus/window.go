@@ -48,6 +48,12 @@ func (c *Core) isBarrier(block *Block) bool {
 	return block.isBarrier
 }
 
+// awaitsSyncedParent reports whether the vote for block must wait until the certificates of its ancestors are on disk.
+// After a key change, the remaining old keys may be too few to produce a lost one again.
+func (c *Core) awaitsSyncedParent(block *Block) bool {
+	return c.syncedHeight+1 < block.Height && c.isBarrier(block)
+}
+
 // findBlock returns the uncommitted block with the given height and hash, or nil.
 // Of several copies it prefers the one whose decoded form is in use.
 func (c *Core) findBlock(height uint64, hash proof.Hash) *Block {
