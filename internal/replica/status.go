@@ -24,6 +24,9 @@ type Counters struct {
 	EntriesOverloaded     uint64 `json:"entries_overloaded"`
 	ReceiptsRead          uint64 `json:"receipts_read"`
 	DisputesSent          uint64 `json:"disputes_sent"`
+	// InputsPartitioned were executed in partitions, and InputsDiscarded again in the serial phase.
+	InputsPartitioned uint64 `json:"inputs_partitioned"`
+	InputsDiscarded   uint64 `json:"inputs_discarded"`
 }
 
 // Status describes a replica at one moment.
@@ -69,6 +72,8 @@ func (r *Replica) Status() Status {
 	}
 	status.Consensus.SnapshotsInstalled += r.repairSnapshotCount
 	status.RequestsInvalid, status.EntriesOverloaded, status.ReceiptsRead = r.pool.InvalidCount(), r.sessions.OverloadedCount(), r.queries.ReceiptsRead()
+	summary := r.engine.CommittedSummary()
+	status.InputsPartitioned, status.InputsDiscarded = summary.ParallelInputCount, summary.DiscardedInputCount
 	status.MissingHeight, status.CopyingHistory = r.loader.GetMissingHistory()
 	_, shortage := r.diskGuard.CheckAdmission()
 	if shortage != nil {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -29,13 +28,12 @@ func (w *worker) maybeCancelOrder(group *sync.WaitGroup, signed order) {
 	}
 }
 
-// cancelOrder signs as the owner of a random input.
+// cancelOrder signs as a random signer of the order.
 func (r *recorder) cancelOrder(signed order, hasOnlyID bool, timeout time.Duration) {
 	signed = signed.withoutFast()
 	terms, id := signed.terms, signed.terms.OrderID
 	terms.Kind, terms.Interface = callCancel, drawWeightedInterface()
-	owner := terms.Inputs[rand.IntN(len(terms.Inputs))].Owner
-	signer := r.owners[slices.IndexFunc(r.owners, func(candidate client.Signer) bool { return candidate.PublicKey() == owner })]
+	signer := r.findSigner(terms.Signers[rand.IntN(len(terms.Signers))])
 	if hasOnlyID {
 		r.recordQuery(terms, timeout, query{
 			arguments: []string{"order", "cancel", id.String()}, path: "/orders/" + id.String() + "/cancel", isPost: true,
@@ -52,7 +50,7 @@ func (r *recorder) cancelOrder(signed order, hasOnlyID bool, timeout time.Durati
 	r.recordQuery(terms, timeout, query{
 		arguments: []string{"order", "cancel"}, path: "/orders/cancel", body: file,
 		callSDK: func(ctx context.Context, recorded *call) error {
-			if err != nil {
+			if err != nil && !terms.involvesTerms() { // An order that the terms exclude has no file.
 				return errors.Join(errMalformedResponse, err)
 			}
 			return recorded.setOutcome(r.reader.Cancel(ctx, signed.request, signer))

@@ -40,6 +40,9 @@ type networkFacts struct {
 	destroyed       label.Set
 	initialPolicy   message.Policy
 	keepsAllHistory bool
+	authority       receipt.PublicKey
+	// maxClockLag bounds how far a block's time is behind the clients' clock.
+	maxClockLag time.Duration
 	// logStarts is the result of findLogStarts before the final phase.
 	logStarts map[label.LedgerID]uint64
 }
@@ -73,6 +76,7 @@ func checkCalls(calls []call, facts networkFacts) report {
 	c.retired = listRetiredLedgers(calls)
 	c.resolveIdempotencyKeys(calls)
 	c.checkCommits(calls)
+	c.checkSigners(calls)
 	calls = c.checkRetirement(calls)
 	c.collectEvidence(calls)
 	c.collectPolicies(calls)
@@ -190,7 +194,8 @@ func (c *checker) findOutput(state *receipt.State) *output {
 }
 
 func (o *output) matchesState(state *receipt.State) bool {
-	return o != nil && o.Controller == state.Controller && o.Owner == state.Owner && o.Kind == state.Kind && slices.Equal(o.Backing, state.Backing)
+	return o != nil && o.Controller == state.Controller && o.Owner == state.Owner && o.Kind == state.Kind && slices.Equal(o.Backing, state.Backing) &&
+		o.Terms.GetValue() == state.Terms.GetValue()
 }
 
 func (o *output) isConsumedBefore(at time.Duration) bool {

@@ -12,21 +12,24 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// shareKey identifies one owner's metal of one issuer.
+// shareKey identifies one owner's metal of one issuer under the same terms.
 type shareKey struct {
 	owner  receipt.PublicKey
 	issuer label.LedgerID
+	terms  receipt.Terms
 }
 
-func (k shareKey) String() string { return fmt.Sprintf("%x/%d", k.owner[:4], k.issuer) }
+func (k shareKey) String() string {
+	return fmt.Sprintf("%x/%d/%x/%d/%s", k.owner[:4], k.issuer, k.terms.Lock.Holder[:4], k.terms.Lock.ExpiresAt, k.terms.Freeze.Reference)
+}
 
 // shares has no zero values.
 type shares map[shareKey]int64
 
 // addBacking omits the metal of the retired issuers, which is not replaced. sign is 1 or -1.
-func (s shares) addBacking(owner receipt.PublicKey, backing receipt.Backing, sign int64, retired label.Set) {
+func (s shares) addBacking(owner receipt.PublicKey, terms receipt.Terms, backing receipt.Backing, sign int64, retired label.Set) {
 	for _, share := range backing {
-		key := shareKey{owner, share.Issuer}
+		key := shareKey{owner, share.Issuer, terms}
 		s[key] += sign * int64(share.Quantity)
 		if s[key] == 0 || retired.Contains(share.Issuer) {
 			delete(s, key)
@@ -38,12 +41,12 @@ func (s shares) addBacking(owner receipt.PublicKey, backing receipt.Backing, sig
 func (s shares) applyOrder(terms *call, retired label.Set) shares {
 	next := maps.Clone(s)
 	if terms.Warrant != "" {
-		next.addBacking(terms.Owner, terms.Views[0].State.Backing, 1, retired)
+		next.addBacking(terms.Owner, receipt.Terms{}, terms.Views[0].State.Backing, 1, retired)
 	}
 	for index, input := range terms.Inputs {
-		next.addBacking(input.Owner, input.Backing, -1, retired)
+		next.addBacking(input.Owner, input.Terms.GetValue(), input.Backing, -1, retired)
 		if !terms.IsRedemption {
-			next.addBacking(terms.getNewOwner(index), input.Backing, 1, retired)
+			next.addBacking(terms.getNewOwner(index), terms.getNewTerms(index), input.Backing, 1, retired)
 		}
 	}
 	return next
@@ -121,12 +124,12 @@ func (c *checker) checkEarlierHoldings(holdings *call, finalViews []message.Rece
 	actual, expected := shares{}, shares{}
 	for _, view := range holdings.Views {
 		if state := &view.State; state.Kind == recordedKind && !isUnresolved(view) && !c.retired.Contains(state.Controller) {
-			actual.addBacking(state.Owner, state.Backing, 1, c.retired)
+			actual.addBacking(state.Owner, state.Terms.GetValue(), state.Backing, 1, c.retired)
 		}
 	}
 	for _, view := range finalViews {
 		if view.Status.IsLive() && view.State.Owner == holdings.Owner {
-			expected.addBacking(view.State.Owner, view.State.Backing, 1, c.retired)
+			expected.addBacking(view.State.Owner, view.State.Terms.GetValue(), view.State.Backing, 1, c.retired)
 		}
 	}
 	c.require(maps.Equal(actual, expected), ruleRetirement, holdings, "the owner holds %v, expected %v", actual, expected)
@@ -199,7 +202,7 @@ func (c *checker) sumLotShares(kind string, listings []call) shares {
 				ruleRetirement, &listings[index], "receipt %v is %v at ledger %d with confirmed %t", state.ID, view.Status, state.Controller, view.Confirmed)
 			// The copy that an undone fast order leaves is never confirmed. Nor is a restored receipt that a retired ledger backs in part.
 			if view.Confirmed || state.Backing.Issuers().Intersects(c.retired) {
-				sums.addBacking(state.Owner, state.Backing, 1, c.retired)
+				sums.addBacking(state.Owner, state.Terms.GetValue(), state.Backing, 1, c.retired)
 			}
 		}
 	}

@@ -99,7 +99,7 @@ func (r *recorder) recordLotOutcomes(lots []*lot) error {
 				if err == nil {
 					signed.request, err = client.ParseOrderFile(r.writer.Manifest(), file)
 				}
-				if err != nil {
+				if err != nil && !signed.terms.involvesTerms() { // An order that the terms exclude has no file.
 					return err
 				}
 				signed.terms.AsksFast = false

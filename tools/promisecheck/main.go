@@ -26,6 +26,9 @@ import (
 	"github.com/tevora-clearing/tessera/message"
 )
 
+// blockTimeTolerance is how far a lying leader can set a block's time back.
+const blockTimeTolerance = 5 * time.Second
+
 type options struct {
 	network                                  devnet.Options
 	background                               workload.Parameters
@@ -39,6 +42,7 @@ type options struct {
 	hasPolicyChanges                         bool
 	hasOldDisks                              bool
 	hasCompaction                            bool
+	requiresWindow                           bool
 	interruptsRetirement                     bool
 	destroyedLedgerCount, lotCount           int
 	consumedIDCount                          int
@@ -93,6 +97,7 @@ func parseOptions(arguments []string) (parsed options) {
 	flags.BoolVar(&parsed.hasPolicyChanges, "policy-changes", false, "change the policy of each ledger every few seconds, until the outages")
 	flags.BoolVar(&parsed.hasOldDisks, "old-disks", false, "after the faults, recover ledgers from one to four old disks, and replace all disks of one in turn")
 	flags.BoolVar(&parsed.hasCompaction, "compaction", false, "before the outages, age ledger 0 until all its replicas have compacted their first blocks")
+	flags.BoolVar(&parsed.requiresWindow, "require-window", false, "fail unless the replicas' metrics show deep windows, view changes in them, and partitioned blocks")
 	flags.BoolVar(&parsed.keepsRecord, "keep", false, "keep the directory with the record even if the run passes")
 	_ = flags.Parse(arguments) // It exits on an error.
 	return parsed
@@ -126,7 +131,7 @@ func (o *options) listExpectedRules() []rule {
 	expected := []rule{
 		ruleSingleControl, ruleCompleteLabel, ruleBoundedLabel, ruleFreshRead, ruleAtomicity, ruleProgress, ruleSearch, ruleFinalOutcome, ruleTaint,
 		ruleListing, ruleHistory, ruleFeed, ruleReconcile, ruleNoDispute, ruleOrderTerms, ruleUniqueWarrant, ruleIdempotency, ruleInterface,
-		ruleRegistration, ruleFastOrder, ruleCancellation,
+		ruleRegistration, ruleFastOrder, ruleCancellation, ruleSigners, ruleLock, ruleFreeze, ruleHolderSale,
 	}
 	keepsAllHistory := o.network.RetentionSize == 0
 	for optional, isEnabled := range map[rule]bool{
@@ -177,6 +182,10 @@ func runCheck(ctx context.Context, parentDirectory string, o options) (report, e
 	facts := networkFacts{
 		dishonest: label.NewSet(dishonest...), destroyed: label.NewRangeSet(o.destroyedLedgerCount), keepsAllHistory: o.network.RetentionSize == 0,
 		initialPolicy: message.Policy{RequireConfirmed: o.network.Policies.RequireConfirmed, ManualEndorsement: o.network.Policies.ManualEndorsement},
+		authority:     cluster.Manifest.AuthorityKey, maxClockLag: blockTimeTolerance,
+	}
+	for _, fault := range faults {
+		facts.maxClockLag = max(facts.maxClockLag, blockTimeTolerance-fault.Offset.Duration)
 	}
 	calls, err := recordCalls(ctx, cluster, faults, &facts, o)
 	err = errors.Join(err, cluster.Stop(), writeCalls(filepath.Join(directory, "calls.jsonl"), calls))

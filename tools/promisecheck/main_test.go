@@ -150,6 +150,19 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: arguments, ExpectedOutput: "violation of final_outcome",
 		},
 		{
+			Name: "any_key_is_the_holder", File: "../../receipt/authorization.go",
+			Old: "slices.Equal(signers, r.AppendStateSigners(make([]PublicKey, 0, 2), state))", New: "true",
+			TestArguments: arguments, ExpectedOutput: "violation of signers",
+		},
+		{
+			Name: "any_key_is_the_authority", File: "../../proof/terms.go", Old: "!slices.Equal(input.Authorization.Signers, m.NewAuthorization(rule, state).Signers)", New: "false",
+			TestArguments: arguments, ExpectedOutput: "violation of signers",
+		},
+		{
+			Name: "owner_ignores_freeze", File: "../../receipt/authorization.go", Old: "!terms.HasLock() && !terms.HasFreeze() &&", New: "!terms.HasLock() &&",
+			TestArguments: arguments, ExpectedOutput: "violation of signers",
+		},
+		{
 			Name: "read_from_one_replica", File: "../../client/read.go",
 			Old: "agreeing.Len() >= proof.QuorumSize", New: "agreeing.Len() >= 1",
 			TestArguments: arguments, ExpectedOutput: "violation of fresh_read",

@@ -34,7 +34,8 @@ func recordCalls(ctx context.Context, cluster *chaos.Cluster, faults []chaos.Fau
 	var loops loopGroup
 	r.startWorkers(&loops, o.workerCount, o.background.Seed)
 	r.startObservers(&loops)
-	err = finishFirstStart()
+	var counters counterTotals
+	err = errors.Join(counters.startScraping(r.ctx, &loops, cluster), finishFirstStart())
 	if err == nil {
 		err = r.recordUnderLoad(cluster, faults, o)
 	}
@@ -49,7 +50,7 @@ func recordCalls(ctx context.Context, cluster *chaos.Cluster, faults []chaos.Fau
 	if o.hasOutages {
 		err = errors.Join(err, r.recordOutages(cluster))
 	}
-	err = errors.Join(err, loops.stopLoops())
+	err = errors.Join(err, loops.stopLoops(), counters.reportWindowCounters(o.requiresWindow))
 	logStarts, logError := findLogStarts(cluster)
 	facts.logStarts, err = logStarts, errors.Join(err, logError)
 	r.recordFinalState()

@@ -75,7 +75,15 @@ type call struct {
 	Owner        receipt.PublicKey `json:",omitzero"`
 	IsRedemption bool              `json:",omitzero"`
 	// IsSwap reports that the two inputs exchange their owners. Owner then does not apply.
-	IsSwap bool `json:",omitzero"`
+	IsSwap  bool `json:",omitzero"`
+	IsMerge bool `json:",omitzero"`
+	// Signers have signed the order, at SignedAt on the wall clock.
+	Signers  []receipt.PublicKey `json:",omitempty"`
+	SignedAt receipt.Timestamp   `json:",omitzero"`
+	// Lock belongs to changeLock, and Reference to changeFreeze.
+	Change    termsChange  `json:",omitzero"`
+	Lock      receipt.Lock `json:",omitzero"`
+	Reference string       `json:",omitzero"`
 	// IsFastMode is the mode of the signed header, and AsksFast the choice of this caller.
 	IsFastMode, AsksFast bool `json:",omitzero"`
 	// IsLotTrade marks the calls about the orders that run during the retirement.

@@ -52,6 +52,7 @@ type recorder struct {
 	ledgerCount    int
 	operators      []client.Signer
 	owners         []client.Signer
+	authority      client.Signer
 	start          time.Time
 	// The gateways and the commands share profileDirectory.
 	profileDirectory string
@@ -85,6 +86,10 @@ func openRecorder(ctx context.Context, networkDirectory string) (*recorder, erro
 			return nil, err
 		}
 		r.operators = append(r.operators, operator)
+	}
+	r.authority, err = client.LoadSigner(directory, config.Manifest.AuthorityKey)
+	if err != nil {
+		return nil, err
 	}
 	for ownerIndex := range ownerCount {
 		key, err := identity.Profile{Directory: directory}.CreateKey(formatOwnerName(ownerIndex))

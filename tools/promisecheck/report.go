@@ -41,6 +41,10 @@ const (
 	ruleOverload      rule = "overload"
 	ruleRetention     rule = "retention"
 	ruleCompaction    rule = "compaction"
+	ruleSigners       rule = "signers"
+	ruleLock          rule = "lock"
+	ruleFreeze        rule = "freeze"
+	ruleHolderSale    rule = "holder_sale"
 	ruleInterface     rule = "interface"
 )
 

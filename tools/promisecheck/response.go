@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/label"
@@ -53,10 +54,19 @@ type receiptJSON struct {
 		Ledgers, Removed label.Set
 		Edges            []label.Edge
 	}
-	TaintedBy  label.Set       `json:"tainted_by"`
-	DisputedBy label.Set       `json:"disputed_by"`
-	MovedTo    label.LedgerID  `json:"moved_to"`
-	OpenOrder  receipt.OrderID `json:"open_order_id"`
+	TaintedBy  label.Set      `json:"tainted_by"`
+	DisputedBy label.Set      `json:"disputed_by"`
+	MovedTo    label.LedgerID `json:"moved_to"`
+	Lock       *struct {
+		Holder    receipt.PublicKey
+		Purpose   string
+		ExpiresAt *time.Time `json:"expires_at"`
+	}
+	Freeze *struct {
+		Reference string
+		Since     time.Time
+	}
+	OpenOrder receipt.OrderID `json:"open_order_id"`
 }
 
 var (
@@ -72,12 +82,31 @@ var (
 	}
 )
 
+func (r *receiptJSON) convertTerms() *receipt.Terms {
+	var terms receipt.Terms
+	if r.Freeze != nil {
+		terms.Freeze = receipt.Freeze{Reference: r.Freeze.Reference, Since: receipt.NewTimestamp(r.Freeze.Since)}
+	}
+	if r.Lock != nil {
+		purpose, _ := receipt.ParseLockPurpose(r.Lock.Purpose) // An unknown one differs from every recorded lock.
+		terms.Lock = receipt.Lock{Holder: r.Lock.Holder, Purpose: purpose}
+		if r.Lock.ExpiresAt != nil {
+			terms.Lock.ExpiresAt = receipt.NewTimestamp(*r.Lock.ExpiresAt)
+		}
+	}
+	if terms == (receipt.Terms{}) {
+		return nil
+	}
+	return &terms
+}
+
 func convertReceipts(receipts ...receiptJSON) (views []message.ReceiptView) {
 	for _, r := range receipts {
 		view := message.ReceiptView{
 			State:  receipt.State{ID: r.ID, Version: r.Version, Kind: r.Kind, Backing: r.Backing, Owner: r.Owner, Controller: r.Controller},
 			Status: statusNames[r.Status], Confirmed: r.Confirmed, TaintedBy: r.TaintedBy, MovedTo: r.MovedTo, OrderID: r.OpenOrder,
 		}
+		view.State.Terms = r.convertTerms()
 		view.Label.AddLedgers(r.Label.Ledgers)
 		for _, edge := range r.Label.Edges {
 			view.Label.AddEdge(edge.From, edge.To)

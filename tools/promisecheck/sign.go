@@ -11,11 +11,19 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
+// findSigner takes the key of an owner or of the authority.
+func (r *recorder) findSigner(key receipt.PublicKey) client.Signer {
+	if index := slices.IndexFunc(r.owners, func(owner client.Signer) bool { return owner.PublicKey() == key }); index >= 0 {
+		return r.owners[index]
+	}
+	return r.authority
+}
+
+// signOrder signs with the keys that request names, whether or not they are the right ones. An operator must have signed already.
 func (r *recorder) signOrder(request *client.Request, terms call) order {
-	for _, owner := range r.owners {
-		if slices.ContainsFunc(terms.Inputs, func(input receipt.State) bool { return input.Owner == owner.PublicKey() }) {
-			request.Sign(owner)
-		}
+	terms.Signers, terms.SignedAt = request.ListMissingSigners(), receipt.NewTimestamp(time.Now())
+	for _, key := range terms.Signers {
+		request.Sign(r.findSigner(key))
 	}
 	request.AllowUnavailable = true // The promises also cover exports to a ledger that is down.
 	terms.OrderID, terms.AsksFast = request.ID, request.Fast

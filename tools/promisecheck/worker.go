@@ -71,10 +71,11 @@ func (w *worker) runStep() error {
 		return nil
 	}
 	w.random.Shuffle(len(w.states), func(a, b int) { w.states[a], w.states[b] = w.states[b], w.states[a] })
-	switch w.random.IntN(20) {
-	case 0, 1:
+	switch choice := w.random.IntN(20); {
+	case w.states[0].Terms != nil:
+	case choice <= 1:
 		return w.transferWithKey()
-	case 2:
+	case choice == 2:
 		return w.transferRepeatedly()
 	}
 	return w.tradeReceipts()
@@ -131,7 +132,7 @@ func (w *worker) transferRepeatedly() error {
 }
 
 // drawOrder returns an order that spends the first of w.states, and possibly the next two.
-func (w *worker) drawOrder() (_ order, err error) {
+func (w *worker) drawOrder() (order, error) {
 	first := w.states[0]
 	terms := call{Ledger: w.drawLedger(), Owner: w.drawOwner(), Inputs: []receipt.State{first}}
 	options := client.Options{
@@ -141,20 +142,24 @@ func (w *worker) drawOrder() (_ order, err error) {
 		options.Trusted = label.NewRangeSet(w.ledgerCount).Subtract(label.NewSet(w.drawLedger()))
 	}
 	terms.AllowsTainted, terms.Trusted = options.AllowTainted, options.Trusted
-	var request *client.Request
+	request, err := w.drawTermsOrder(&terms, options)
 	switch choice, canSplit := w.random.IntN(12), len(w.states) < maxWorkerReceipts; {
+	case request != nil || err != nil:
 	case choice == 0 && first.Backing.Issuers() == label.NewSet(first.Controller):
 		terms.Ledger, terms.IsRedemption = first.Controller, true
 		request = w.writer.BuildRedeem(first, options)
 		request.SignAsOperator(w.operators[first.Controller])
 	case choice == 1 && canSplit && first.Backing.Total() > 1:
-		terms.Ledger, terms.Owner = first.Controller, first.Owner
+		terms.Ledger, terms.Owner, terms.Change = first.Controller, first.Owner, changeSplit
 		request, err = w.writer.BuildSplit(first, []uint64{first.Backing.Total() / 2}, options)
 	case choice == 2 && canSplit:
-		terms.Ledger, terms.Owner = first.Controller, first.Owner
+		terms.Ledger, terms.Owner, terms.Change = first.Controller, first.Owner, changeSplit
+		if len(first.Backing) > 1 {
+			terms.Change = changeSeparation
+		}
 		request, err = w.writer.BuildSplitByIssuer(first, options)
 	case choice == 3 && len(w.states) > 1:
-		terms.Inputs = w.drawInputs()
+		terms.Inputs, terms.IsMerge = w.drawInputs(), true
 		request, err = w.writer.BuildMerge(terms.Inputs, terms.Ledger, terms.Owner, options)
 	case choice == 6 && len(w.states) > 1 && first.Owner != w.states[1].Owner:
 		terms.Inputs, terms.IsSwap = slices.Clone(w.states[:2]), true

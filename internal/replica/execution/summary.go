@@ -29,6 +29,8 @@ type Summary struct {
 	WarrantMigration   issuer.WarrantMigration
 	// StateBytes is table.Store.SizeBytes. LogBytes is the total size of all blocks and their events.
 	StateBytes, LogBytes int64
+	// ParallelInputCount and DiscardedInputCount are those of ledger.Ledger, and not replicated.
+	ParallelInputCount, DiscardedInputCount uint64
 }
 
 func (s *Summary) needsUpgrade() bool {
@@ -42,6 +44,7 @@ func (e *Engine) summarizeState(header *proof.Header, rulesVersion uint8) *Summa
 		Faulty: e.ledger.FaultyLedgers(), Disputed: e.ledger.DisputedLedgers(), Retired: e.ledger.RetiredLedgers(),
 		NextTimer: header.Time, OldestNeededHeight: e.ledger.OldestNeededHeight(), StateBytes: e.tables.SizeBytes(), LogBytes: e.readLogBytes(),
 		Records: e.ledger.CountRecords(), WarrantMigration: e.ledger.GetWarrantMigration(),
+		ParallelInputCount: e.ledger.ParallelInputCount, DiscardedInputCount: e.ledger.DiscardedInputCount,
 	}
 	if !summary.needsUpgrade() {
 		summary.NextTimer = min(e.ledger.NextTimer(), e.channels.GetNextHeartbeatTime(header.Time))
