@@ -106,9 +106,7 @@ func (n *node) readClock() clock.Reading {
 func (n *node) start() {
 	c := n.cluster
 	c.startCount++
-	if last := len(n.log.records) - 1; last >= 0 && n.log.records[last].blocks != nil && n.log.records[last].lock == nil {
-		n.log.records = n.log.records[:last] // Its commit was lost.
-	}
+	n.log.dropBlockWithoutCommit()
 	n.log.syncedCount = len(n.log.records)
 	n.application = &listApplication{log: n.log, onCommit: c.checkAgreement}
 	config := Config{

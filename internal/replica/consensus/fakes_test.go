@@ -74,6 +74,13 @@ func (l *memoryLog) listBlocks() (blocks []logRecord) {
 	return blocks
 }
 
+// dropBlockWithoutCommit removes a last block that has no lock.
+func (l *memoryLog) dropBlockWithoutCommit() {
+	if last := len(l.records) - 1; last >= 0 && l.records[last].blocks != nil && l.records[last].lock == nil {
+		l.records = l.records[:last]
+	}
+}
+
 func (l *memoryLog) getSynced() *memoryLog { return &memoryLog{records: l.records[:l.syncedCount]} }
 
 // getCommitted returns the zero value at genesis.

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -25,12 +24,11 @@ func TestFalseJoinRecords(t *testing.T) {
 }
 
 func runFalseJoinRecords(t *testing.T, seed uint64, newDisk *memoryLog) {
-	s := &schedule{cluster: newCluster(t), random: rand.New(rand.NewPCG(seed, 0)), blockedKinds: map[[2]*node]uint32{}}
+	s := newSchedule(t, seed, Options{})
 	order := s.random.Perm(len(s.nodes))
 	victim := s.nodes[order[1]]
-	s.faulty = s.nodes[order[0]]
-	s.faulty.isLiar, s.onSend = true, s.falsifyStatus
-	s.nodes = append(s.nodes, &node{cluster: s.cluster, index: s.faulty.index, log: s.faulty.log.clone(), isLiar: true})
+	s.addLiar(s.nodes[order[0]])
+	s.onSend = s.falsifyStatus
 	for step := range 1500 {
 		switch draw, n := s.random.IntN(200), s.pickNode(); {
 		case draw < 6:

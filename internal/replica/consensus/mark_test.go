@@ -23,3 +23,23 @@ func (n *node) adoptDisk() error {
 	n.log.AppendState(state.Encode())
 	return n.marks.WriteMark(mark.Encode())
 }
+
+// rebuildNodes does what "replica rebuild" does.
+func rebuildNodes(intact, lost []*node) error {
+	var disks [2]Disk
+	for index, n := range intact {
+		disks[index], _ = ReadDisk(n.log, n.log.getCommitted())
+	}
+	sourceIndex, state, err := PlanRebuild(disks)
+	if err != nil {
+		return err
+	}
+	for _, n := range intact {
+		n.log.AppendState(state.Encode())
+		n.log.syncedCount = len(n.log.records)
+	}
+	for _, n := range lost {
+		n.log, n.marks = intact[sourceIndex].log.clone(), memoryMarks{}
+	}
+	return nil
+}

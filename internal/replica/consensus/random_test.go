@@ -37,23 +37,114 @@ func TestRandomSchedulesWithPartialChecks(t *testing.T) {
 	}
 }
 
+// TestRandomSchedulesWithRepairs has no liar. Instead two replicas lose their disks or get old ones, which their operator repairs.
+func TestRandomSchedulesWithRepairs(t *testing.T) {
+	var repairCount int
+	for seed := range *scheduleCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := newSchedule(t, uint64(seed), Options{LargeBlockBytes: seed / 2 % 2})
+			s.loseDisks = func(*node) {
+				if seed%2 == 0 && s.rebuildTwoReplicas() || seed%2 == 1 && s.adoptTwoOldDisks() {
+					repairCount++
+				}
+			}
+			s.runSteps()
+			s.healLedger()
+			// A replica cancels its adoption when it sees a vote that it has forgotten. With two of them, the ledger waits.
+			if seed%2 == 0 || !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.core.LacksProvenQuorum() && n.core.state.Recovering }) {
+				s.checkProgress()
+			}
+		})
+	}
+	if repairCount == 0 {
+		t.Error("repairCount is 0, expected at least 1")
+	}
+}
+
+// stopForRepair cuts the power of all nodes, and returns them in a random order. It returns nil while one is recovering or new.
+func (s *schedule) stopForRepair() []*node {
+	for _, n := range s.nodes {
+		disk, _ := ReadDisk(n.log, n.log.getCommitted())
+		if disk.State.Unused || CheckDisk(disk, &n.marks) != nil {
+			return nil
+		}
+	}
+	nodes := slices.Clone(s.nodes)
+	s.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+	for _, n := range nodes {
+		n.cutPower(s.random.IntN(3))
+	}
+	return nodes
+}
+
+func (s *schedule) rebuildTwoReplicas() bool {
+	nodes := s.stopForRepair()
+	if nodes == nil {
+		return false
+	}
+	if err := rebuildNodes(nodes[:2], nodes[2:]); err != nil {
+		s.t.Fatal(err)
+	}
+	return true
+}
+
+// adoptTwoOldDisks cuts the last records off two logs, and adopts all four.
+func (s *schedule) adoptTwoOldDisks() bool {
+	nodes := s.stopForRepair()
+	if nodes == nil {
+		return false
+	}
+	for index, n := range nodes {
+		if index < 2 {
+			n.log.records, n.marks = n.log.records[:max(1, len(n.log.records)-s.random.IntN(5))], memoryMarks{}
+			n.log.dropBlockWithoutCommit()
+		}
+		if err := n.adoptDisk(); err != nil {
+			s.t.Fatal(err)
+		}
+		n.log.syncedCount = len(n.log.records)
+	}
+	clear(s.signatures)
+	s.queue = nil
+	return true
+}
+
 type schedule struct {
 	*cluster
 	random *rand.Rand
-	faulty *node
-	// newDisk is the content of a disk that replaces a lost one.
-	newDisk []logRecord
+	// loseDisks is the fault beyond crashes. It gets a random node.
+	loseDisks func(*node)
 	// blockedKinds is a bit set of message kinds for each pair of nodes.
 	blockedKinds map[[2]*node]uint32
 }
 
+func newSchedule(t *testing.T, seed uint64, options Options) *schedule {
+	return &schedule{cluster: newClusterWithOptions(t, options), random: rand.New(rand.NewPCG(seed, 0)), blockedKinds: map[[2]*node]uint32{}}
+}
+
+// runRandomSchedule takes the content of a disk that replaces a lost one.
 func runRandomSchedule(t *testing.T, seed uint64, newDisk []logRecord, options Options) {
-	s := &schedule{cluster: newClusterWithOptions(t, options), random: rand.New(rand.NewPCG(seed, 0)), blockedKinds: map[[2]*node]uint32{}}
-	s.faulty, s.newDisk = s.pickNode(), newDisk
+	s := newSchedule(t, seed, options)
+	faulty := s.pickNode()
+	s.loseDisks = func(*node) { faulty.core, faulty.log = nil, &memoryLog{records: slices.Clone(newDisk)} }
 	if seed%2 == 0 {
-		s.faulty.isLiar = true
-		s.nodes = append(s.nodes, &node{cluster: s.cluster, index: s.faulty.index, log: s.faulty.log.clone(), isLiar: true})
+		s.addLiar(faulty)
 	}
+	s.runSteps()
+	s.checkLiveness()
+}
+
+// addLiar starts a second node with the key of liar, which then takes the disks of other nodes.
+func (s *schedule) addLiar(liar *node) {
+	liar.isLiar = true
+	s.nodes = append(s.nodes, &node{cluster: s.cluster, index: liar.index, log: liar.log.clone(), isLiar: true})
+	s.loseDisks = func(other *node) {
+		liar.core, liar.log = nil, &memoryLog{} // It keeps this empty disk if other is liar.
+		liar.log = other.log.clone()
+	}
+}
+
+func (s *schedule) runSteps() {
 	for step := range 1500 {
 		s.advanceStages()
 		switch draw := s.random.IntN(100); {
@@ -74,7 +165,6 @@ func runRandomSchedule(t *testing.T, seed uint64, newDisk []logRecord, options O
 			s.deliverMessage()
 		}
 	}
-	s.checkLiveness()
 }
 
 // advanceStages ends some tasks, and does the work of others without telling their Core.
@@ -131,10 +221,7 @@ func (s *schedule) injectFault() {
 			n.cutPower(0)
 		}
 	case 3:
-		s.faulty.core, s.faulty.log = nil, &memoryLog{records: slices.Clone(s.newDisk)}
-		if s.faulty.isLiar {
-			s.faulty.log = n.log.clone()
-		}
+		s.loseDisks(n)
 	case 4:
 		clear(s.blockedKinds)
 	default:
@@ -146,8 +233,13 @@ func (s *schedule) injectFault() {
 	}
 }
 
-// checkLiveness silences the liar, heals the network and expects one more input to commit everywhere.
 func (s *schedule) checkLiveness() {
+	s.healLedger()
+	s.checkProgress()
+}
+
+// healLedger silences the liar, heals the network and submits one more input.
+func (s *schedule) healLedger() {
 	for _, n := range s.nodes {
 		if n.isLiar {
 			n.core = nil
@@ -162,6 +254,10 @@ func (s *schedule) checkLiveness() {
 		n.tick()
 	}
 	s.runFor(30*time.Second, deliverAll)
+}
+
+// checkProgress expects the input of healLedger to be committed everywhere.
+func (s *schedule) checkProgress() {
 	for _, n := range s.nodes {
 		if err := n.core.CheckReady(); err != nil || !n.application.hasCommitted("last") || n.core.lock != nil {
 			s.t.Errorf("replica %d is stuck: %s: %v", n.index, n.describe(), err)

@@ -306,7 +306,6 @@ func (s *script) forgePartialLock(liar *node) {
 }
 
 func (s *script) rebuildReplicas(lostIndexes []string) {
-	var disks [2]Disk
 	var lost, intact []*node
 	for _, n := range s.nodes {
 		if slices.Contains(lostIndexes, fmt.Sprint(n.index)) {
@@ -315,19 +314,8 @@ func (s *script) rebuildReplicas(lostIndexes []string) {
 			intact = append(intact, n)
 		}
 	}
-	for index, n := range intact {
-		disks[index], _ = ReadDisk(n.log, n.log.getCommitted())
-	}
-	sourceIndex, state, err := PlanRebuild(disks)
-	if err != nil {
+	if err := rebuildNodes(intact, lost); err != nil {
 		s.printLine("rebuild: %v", err)
-		return
-	}
-	for _, n := range intact {
-		n.log.AppendState(state.Encode())
-	}
-	for _, n := range lost {
-		n.log, n.marks = intact[sourceIndex].log.clone(), memoryMarks{}
 	}
 }
 
