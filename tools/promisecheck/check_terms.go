@@ -57,7 +57,8 @@ func (c *checker) hasSigners(order *call, index int) bool {
 	case order.Change == changeSplit || order.IsRedemption:
 		return hasOwner && hasHolder
 	}
-	return hasHolder && !order.IsMerge && !(order.isHolderSale(index) && expiresBy(order.SignedAt.Add(-c.maxClockLag)))
+	isLateSale := order.isHolderSale(index) && expiresBy(order.SignedAt.Add(-c.maxClockLag))
+	return hasHolder && !order.IsMerge && !isLateSale
 }
 
 // checkSigners requires that no receipt has moved without its signers, and that the outputs have the terms that the order gives them.
