@@ -24,4 +24,7 @@ the last release. It was tested on ext4 only.
 **What is weaker.** Writing just the first sector of an old mark in place and then setting the mtime back (`dd count=1 conv=notrunc` and `touch -r`) was detected by the ctime, and now is not.
 No copy tool that we know does that: `rsync --inplace` writes only changed blocks, but it ends with `ftruncate`. Version 3.5.0 was detected with and without `--inplace`, `--sparse` and `--preallocate`.
 
+**A bug of the first version.** It read the file identity right after sealing. If the syncs before that took over 500 ms, the mark's ctime was past its stamp, and the identity
+said "overwritten". A mark that was really overwritten then matched it. One run of the tests on a busy disk failed, and 270 repeats did not; `TestOverwriteIsDetectedAfterSlowBinding` now forces that delay.
+
 **Test.** `TestMarkBindingDetectsCopies`, and `TestUnsealedMarkIsSealedAtFirstWrite` for the upgrade.

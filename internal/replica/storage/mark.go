@@ -140,7 +140,8 @@ func (m *MarkFile) BindMark(mark []byte) (err error) {
 		return err
 	}
 	if m.location.Seal != nil {
-		if err := m.location.Seal.Apply(); err != nil {
+		// Sealing changes the mark's ctime. Without a new stamp, the file identity could be that of an overwritten mark.
+		if err := errors.Join(m.location.Seal.Apply(), m.writeFile()); err != nil {
 			return err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
@@ -105,6 +106,31 @@ func TestUnsealedMarkIsSealedAtFirstWrite(t *testing.T) {
 		marks = openMarkIn(t, root)
 		requireNoError(t, errors.Join(marks.CheckBinding(), marks.WriteMark([]byte("1")), marks.Close()))
 		requireNoError(t, exec.Command("sh", "-c", `sleep 0.1 && chmod -R g+r "$0"`, root).Run())
+	}
+}
+
+// slowSeal acts as a disk whose syncs outlast a stamp.
+type slowSeal struct{ storage.Seal }
+
+func (s slowSeal) Apply() error {
+	time.Sleep(time.Second)
+	return s.Seal.Apply()
+}
+
+func TestOverwriteIsDetectedAfterSlowBinding(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	requireNoError(t, openMarkIn(t, root).Close())
+	dataPath, markPath := filepath.Join(root, "replica/data"), filepath.Join(root, "replica/mark")
+	location := storage.NewMarkLocation(dataPath, markPath)
+	location.Seal = slowSeal{location.Seal}
+	marks := openMark(t, storage.NewDirectoryFS(dataPath), location)
+	overwrite := exec.Command("sh", "-c", `cp -p "$0" "$0.old" && sleep 0.1 && cp -p "$0.old" "$0"`, markPath)
+	requireNoError(t, errors.Join(marks.WriteMark([]byte("1")), marks.Close(), overwrite.Run()))
+	marks = openMarkIn(t, root)
+	defer marks.Close()
+	if marks.CheckBinding() == nil {
+		t.Error("CheckBinding returned nil, expected an error")
 	}
 }
 
