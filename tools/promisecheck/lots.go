@@ -95,11 +95,9 @@ func (r *recorder) recordLotOutcomes(lots []*lot) error {
 	for _, l := range lots {
 		for _, signed := range l.submitted {
 			group.Go(func() error {
-				file, err := client.EncodeOrderFile(r.writer.Network(), signed.request)
-				if err == nil {
-					signed.request, err = client.ParseOrderFile(r.writer.Manifest(), file)
-				}
-				if err != nil && !signed.terms.involvesTerms() { // An order that the terms exclude has no file.
+				var err error
+				signed.request, err = r.copyAsOldRequest(signed)
+				if err != nil {
 					return err
 				}
 				signed.terms.AsksFast = false
@@ -110,4 +108,19 @@ func (r *recorder) recordLotOutcomes(lots []*lot) error {
 		}
 	}
 	return group.Wait()
+}
+
+// copyAsOldRequest returns the request of signed as another process would have it, which does not know whether it was sent.
+func (r *recorder) copyAsOldRequest(signed order) (*client.Request, error) {
+	file, err := client.EncodeOrderFile(r.writer.Network(), signed.request)
+	switch {
+	case err == nil:
+		return client.ParseOrderFile(r.writer.Manifest(), file)
+	case !signed.terms.involvesTerms():
+		return nil, err
+	}
+	// An order that the terms exclude has no file.
+	copied := client.NewRequest(r.writer.Network(), signed.request.Request)
+	copied.InputStates = signed.request.InputStates
+	return copied, nil
 }
