@@ -16,6 +16,8 @@ type fetchState struct {
 	retryAt   time.Duration
 	// responseBytes is the size of the last useful response, and predicts the next.
 	responseBytes int
+	// stripeCount, unless 0, is how many blocks to request from each follower at a time.
+	stripeCount uint8
 	// failed peers are asked last, until their first status after the catch-up.
 	failed proof.SignerSet
 	// pruned and failureCount are since the last commit.
@@ -84,7 +86,15 @@ func (c *Core) findMissingHeight() uint64 {
 func (c *Core) maybeFetchBlocks() {
 	f, height := &c.fetch, c.findMissingHeight()
 	if height > c.CertifiedHeight() {
-		f.isPending, f.retryAt, f.responseBytes = false, 0, 0
+		f.isPending, f.retryAt, f.responseBytes, f.stripeCount = false, 0, 0, 0
+		return
+	}
+	if c.measureCertifiedBytes(height) >= maxFetchedAheadBytes {
+		f.isPending, f.retryAt, f.height = false, 0, 0
+		return
+	}
+	defer c.maybeFetchNextStripe()
+	if height > f.height && c.maybeAwaitStripe(height) {
 		return
 	}
 	if height <= f.height {
@@ -93,7 +103,7 @@ func (c *Core) maybeFetchBlocks() {
 		}
 		c.counters.FetchesFailed++
 		f.failed |= 1 << f.peer
-		f.failureCount++
+		f.failureCount, f.stripeCount = f.failureCount+1, 0
 	}
 	unavailable := proof.SignerSet(1 << c.index)
 	for index := range uint8(proof.ReplicaCount) {
@@ -111,7 +121,7 @@ func (c *Core) maybeFetchBlocks() {
 		if _, missingHeight := c.findChain(c.CertifiedHeight(), c.highest.Header.InputsDigest); missingHeight != 0 && f.failureCount%2 == 1 {
 			height = missingHeight
 		}
-		c.requestBlocks(f.peer, height)
+		c.requestBlocks(f.peer, FetchRequest{Height: height, Count: f.stripeCount})
 	}
 }
 
@@ -161,7 +171,8 @@ func (c *Core) continueFetch(from uint8, responseBytes, blockCount int) {
 	f := &c.fetch
 	f.responseBytes = min(responseBytes, maxFetchBytes)
 	f.failed &^= 1 << from
-	if responseBytes < maxFetchBytes/2 && blockCount < maxBufferedHeights {
+	c.updateStripeCount(from, responseBytes, blockCount)
+	if responseBytes < maxFetchBytes/2 && blockCount < maxBufferedHeights && f.stripeCount == 0 {
 		f.failed |= 1 << from // Short responses would let a liar slow the catch-up.
 	}
 	// Marking the leader as failed selects a follower first, because the leader's thread and its

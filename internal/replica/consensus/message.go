@@ -265,13 +265,21 @@ func (n *NonceRequest) Decode(reader *codec.Reader) {
 }
 
 // FetchRequest asks for the blocks from Height on.
-type FetchRequest struct{ Height uint64 }
+type FetchRequest struct {
+	Height uint64
+	// Count, unless 0, limits the blocks, and lets them take twice the usual bytes.
+	Count uint8
+}
 
 // AppendTo appends the canonical encoding of f.
-func (f *FetchRequest) AppendTo(buffer []byte) []byte { return binary.AppendUvarint(buffer, f.Height) }
+func (f *FetchRequest) AppendTo(buffer []byte) []byte {
+	return append(binary.AppendUvarint(buffer, f.Height), f.Count)
+}
 
 // Decode reads f from reader.
-func (f *FetchRequest) Decode(reader *codec.Reader) { f.Height = reader.ReadUvarint() }
+func (f *FetchRequest) Decode(reader *codec.Reader) {
+	f.Height, f.Count = reader.ReadUvarint(), reader.ReadUint8()
+}
 
 // FetchedBlock is a committed block or, without Certified, one of the sender's locked chain.
 type FetchedBlock struct {

@@ -14,6 +14,9 @@ type transferState struct {
 	isProposalInFlight, isFetchInFlight bool
 	// ping is the Status.Challenge that follows them. It is even, unlike that of a start.
 	ping uint64
+	// fetch is the last request to the peer, which was sent at fetchedAt.
+	fetch     FetchRequest
+	fetchedAt time.Duration
 	// checkEnd is until when the peer may be checking the proposal, after its reply has shown that to have arrived.
 	checkEnd time.Duration
 }
@@ -61,13 +64,13 @@ func (c *Core) resendProposals(to uint8, frames [][]byte) {
 }
 
 // requestBlocks sends a ping instead while the last response may be in flight.
-func (c *Core) requestBlocks(from uint8, height uint64) {
+func (c *Core) requestBlocks(from uint8, request FetchRequest) {
 	transfer := &c.peers[from].transfer
 	if transfer.isFetchInFlight {
 		c.sendPing(from)
 		return
 	}
-	transfer.isFetchInFlight = true
+	transfer.isFetchInFlight, transfer.fetch, transfer.fetchedAt = true, request, c.timers.elapsed
 	transfer.renewPing()
-	c.sendMessage(from, &FetchRequest{Height: height})
+	c.sendMessage(from, &request)
 }

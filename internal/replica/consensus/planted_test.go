@@ -44,7 +44,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"window_rebuild", "state.go", "secondLock.outranks(firstLock) || ", "second.CommittedHeight == latest.CommittedHeight && secondLock.outranks(firstLock) || "},
 		{"window_snapshot_keeps_lock", "catchup.go", "\tc.restoreLockedChain()\n", "\tc.dropLock()\n\tc.restoreLockedChain()\n"},
 		{"window_adoption", "adoption.go", "adoption.lock = lock", "adoption.lock = c.lock"},
-		{"catch_up_from_locked_block", "serve.go", "block.Height == firstHeight+uint64(len(blocks))", "false"},
+		{"catch_up_from_locked_block", "serve.go", "block.Height == request.Height+uint64(len(blocks))", "false"},
 		{"leader_advances_time", "prepare.go", "max(parentTime, c.timers.now.Wall.Add(c.options.ClockTolerance))",
 			"max(parentTime, c.timers.now.Wall).Add(c.options.ClockTolerance)"},
 		{"old_data_directory", "mark.go", "expected.isAheadOf(d)", "false"},
@@ -59,6 +59,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"partial_check_of_unsigned_message", "partial.go", "!s.hasPartialLock && block.assumedParts != 0", "false"},
 		{"partial_check_of_unsigned_message", "commit.go", "case executed.block.assumedParts != 0:", "case false:"},
 		{"partial_prepare_of_liar", "check.go", "AllParts&^check.validParts,", "0,"},
+		{"lagging_leader", "view.go", " || leader.isLagging && !c.hasCertificateOfView()", ""},
 		{"view_change_backoff", "config.go", "8*time.Second", "8*time.Hour"},
 		{"silent_state_divergence", "commit.go", "case executed.header == certified.Header:", "case true:"},
 	} {

@@ -86,7 +86,7 @@ func (c *Core) isReportUsable(from uint8) bool {
 	if missingHeight != 0 && missingHeight != sender.fetchedHeight {
 		sender.fetchedHeight = missingHeight
 		c.counters.LockedBlocksFetched++
-		c.requestBlocks(from, missingHeight)
+		c.requestBlocks(from, FetchRequest{Height: missingHeight})
 	}
 	return chain != nil
 }

@@ -33,14 +33,14 @@ func (c *Core) handleFetchRequest(from uint8, request *FetchRequest) {
 	case request.Height < firstHeight:
 		c.sendMessage(from, &FetchResponse{Pruned: true})
 	case request.Height > c.CommittedHeight():
-		c.sendBlocks(from, request.Height, nil, 0)
+		c.sendBlocks(from, request, nil, 0)
 	default:
 		serving.isReading = true
 		var blocks []FetchedBlock
 		var parent *proof.CertifiedHeader
 		size, lastHeight := 0, c.CommittedHeight()
 		c.application.RunInBackground(func() {
-			blocks, size = readBlocks(c.log, request.Height, lastHeight)
+			blocks, size = readBlocks(c.log, request, lastHeight)
 			if len(blocks) == 0 && request.Height > firstHeight {
 				parent, size = readCertifiedHeader(c.log, request.Height-1), archiveReadCost
 			}
@@ -49,7 +49,7 @@ func (c *Core) handleFetchRequest(from uint8, request *FetchRequest) {
 				// The requester will install a snapshot, so only this header can show it a fork.
 				c.sendMessage(from, &Commit{*parent})
 			}
-			c.sendBlocks(from, request.Height, blocks, size)
+			c.sendBlocks(from, request, blocks, size)
 			next := serving.next
 			serving.isReading, serving.next = false, nil
 			if next != nil {
@@ -59,30 +59,34 @@ func (c *Core) handleFetchRequest(from uint8, request *FetchRequest) {
 	}
 }
 
-// sendBlocks sends the committed blocks from firstHeight on, which have size bytes. It adds the locked blocks
+// sendBlocks sends the committed blocks for request, which have size bytes. It adds the locked blocks
 // that follow them: the only honest replicas that have a certified block may not have seen its certificate.
-func (c *Core) sendBlocks(to uint8, firstHeight uint64, blocks []FetchedBlock, size int) {
+func (c *Core) sendBlocks(to uint8, request *FetchRequest, blocks []FetchedBlock, size int) {
 	var lock *Lock
 	for _, block := range c.lockedBlocks {
-		if block.Height == firstHeight+uint64(len(blocks)) && fitsResponse(blocks, size, block) {
+		if block.Height == request.Height+uint64(len(blocks)) && request.fitsResponse(blocks, size, block) {
 			blocks, size, lock = append(blocks, FetchedBlock{Block: block}), size+len(block.Encoded()), c.lock
 		}
 	}
 	c.peers[to].serving.servedBytes += size + len(blocks)*blockReadCost
 	// A damaged block is reported as pruned too, because in both cases the requester must get it
 	// from another peer or install a snapshot.
-	c.sendMessage(to, &FetchResponse{Blocks: blocks, Lock: lock, Pruned: len(blocks) == 0 && firstHeight <= c.CommittedHeight()})
+	c.sendMessage(to, &FetchResponse{Blocks: blocks, Lock: lock, Pruned: len(blocks) == 0 && request.Height <= c.CommittedHeight()})
 }
 
-func fitsResponse(blocks []FetchedBlock, size int, added *Block) bool {
-	return len(blocks) == 0 || (len(blocks) < maxBufferedHeights && size+len(added.Encoded()) <= maxFetchBytes)
+func (f *FetchRequest) fitsResponse(blocks []FetchedBlock, size int, added *Block) bool {
+	maxCount, maxBytes := maxBufferedHeights, maxFetchBytes
+	if f.Count > 0 {
+		maxCount, maxBytes = min(int(f.Count), maxCount), 2*maxBytes
+	}
+	return len(blocks) == 0 || (len(blocks) < maxCount && size+len(added.Encoded()) <= maxBytes)
 }
 
 // readBlocks returns the committed blocks of one response, up to the first unreadable one. It is safe on any thread.
-func readBlocks(log Log, firstHeight, lastHeight uint64) (blocks []FetchedBlock, size int) {
-	for height := firstHeight; height <= lastHeight; height++ {
+func readBlocks(log Log, request *FetchRequest, lastHeight uint64) (blocks []FetchedBlock, size int) {
+	for height := request.Height; height <= lastHeight && (request.Count == 0 || len(blocks) < int(request.Count)); height++ {
 		fetched, found := readCommittedBlock(log, height)
-		if !found || !fitsResponse(blocks, size, fetched.Block) {
+		if !found || !request.fitsResponse(blocks, size, fetched.Block) {
 			break
 		}
 		blocks, size = append(blocks, fetched), size+len(fetched.Block.Encoded())

@@ -56,7 +56,7 @@ func (c *Core) handleStatus(from uint8, status *Status) {
 	}
 	if status.CommittedHeight > c.CommittedHeight() && !c.hasLaterCertificate() {
 		// Its certificate did not verify, perhaps because the blocks in between change the keys.
-		c.requestBlocks(from, c.getNextHeight())
+		c.requestBlocks(from, FetchRequest{Height: c.getNextHeight()})
 	}
 }
 

@@ -62,7 +62,7 @@ func (c *Core) findTimeoutCause() *uint64 {
 		return nil
 	case c.isPrepareLimited():
 		return &c.counters.RestartTimeouts
-	case leader.requestedView > c.state.View || leader.isRecovering:
+	case leader.requestedView > c.state.View || leader.isRecovering || leader.isLagging && !c.hasCertificateOfView():
 		// A leader can force a view change by silence, so its claim is enough.
 		return &c.counters.LeaderUnavailableTimeouts
 	case leader.isDisconnected:
