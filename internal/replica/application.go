@@ -129,6 +129,8 @@ func (a application) CommitBlock(block *consensus.Block, certified *proof.Certif
 	return progress
 }
 
+func (a application) HasIdleCPU() bool { return a.pacer.HasIdleCPU() }
+
 func (a application) CreditProgress(quotaAllowance time.Duration) {
 	a.pool.CreditProgress(quotaAllowance)
 }

@@ -31,11 +31,11 @@ func TestNextFetchLeavesBeforeExecutionAndSparesLeader(t *testing.T) {
 
 func TestLargeBlocksAreFetchedFromTwoFollowersAtOnce(t *testing.T) {
 	const blockCount, payloadBytes = 60, 1_000_000
-	c := newCluster(t)
+	c := newClusterWithOptions(t, Options{PartialCheckBytes: 2 * payloadBytes})
 	c.runFor(0, deliverAll)
 	leader, follower := c.nodes[0], c.nodes[3]
 	for number := range blockCount {
-		leader.application.addInput(fmt.Sprint(strings.Repeat("x", payloadBytes), number), c.now)
+		leader.application.addInput(fmt.Sprint(number, strings.Repeat("x", payloadBytes)), c.now)
 		leader.tick()
 		c.runFor(0, func(sent envelope) bool { return sent.to == follower })
 	}

@@ -85,6 +85,8 @@ type Application interface {
 	// CommitBlock makes the oldest executed block final and appends the commit to
 	// the Log. It adds a key epoch that the block starts to the Keyring.
 	CommitBlock(block *Block, certified *proof.CertifiedHeader) Progress
+	// HasIdleCPU reports whether the machine can spend CPU time to shorten a round.
+	HasIdleCPU() bool
 	// CreditProgress follows CommitBlock, with the time that each committed quota excuses for the rest of a backlog.
 	CreditProgress(quotaAllowance time.Duration)
 	// OldestPendingTime returns when the oldest uncommitted input arrived or

@@ -66,6 +66,7 @@ type Core struct {
 	timers   timers
 	pace     paceState
 	monitor  leaderMonitor
+	distance distancePing
 	counters Counters
 	// suspension and rejection say why the replica does not prepare.
 	suspension, rejection error
@@ -91,8 +92,10 @@ type peer struct {
 	isDisconnected bool
 	// reachableUntil is on the monotonic clock.
 	reachableUntil time.Duration
-	transfer       transferState
-	serving        servingState
+	// roundTrip follows the lowest recent one, or is 0.
+	roundTrip time.Duration
+	transfer  transferState
+	serving   servingState
 }
 
 // New returns the Core of a replica that has replayed its committed blocks.

@@ -141,7 +141,11 @@ type listApplication struct {
 }
 
 func (a *listApplication) hasCommitted(name string) bool {
-	return slices.ContainsFunc(a.payloads, func(payload string) bool { return slices.Contains(strings.Fields(payload), name) })
+	return slices.ContainsFunc(a.payloads, func(payload string) bool { return hasInput(payload, name) })
+}
+
+func hasInput(payload, name string) bool {
+	return strings.Contains(payload, name) && slices.Contains(strings.Fields(payload), name)
 }
 
 func (a *listApplication) addInput(name string, now clock.Reading) {
@@ -174,6 +178,8 @@ func (*listApplication) IsBarrier(block *Block) bool {
 	return strings.Contains(string(block.Payload), "barrier")
 }
 
+func (*listApplication) HasIdleCPU() bool { return false }
+
 func (*listApplication) CanExecuteBlock() bool { return true }
 
 func (a *listApplication) countUncommittedBlocks() int { return len(a.headers) - 1 }
@@ -194,7 +200,7 @@ const (
 
 func findParts(block *Block, prefix string) (parts PartSet) {
 	for index := range PartCount {
-		if slices.Contains(strings.Fields(string(block.Payload)), prefix+strconv.Itoa(index)) {
+		if hasInput(string(block.Payload), prefix+strconv.Itoa(index)) {
 			parts |= 1 << index
 		}
 	}

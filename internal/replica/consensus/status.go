@@ -28,6 +28,8 @@ func (c *Core) broadcastStatus() {
 	status := c.buildStatus()
 	if !c.start.isFinished {
 		status.Challenge = c.start.challenge
+	} else {
+		status.Challenge = c.maybeStartDistancePing()
 	}
 	c.broadcastMessage(status)
 }
@@ -42,6 +44,7 @@ func (c *Core) handleStatus(from uint8, status *Status) {
 	}
 	sender.transfer.recordResponse(status.Response, c.timers.elapsed)
 	c.recordPingResponse(from, status.Response)
+	c.recordDistance(from, status.Response)
 	c.recordJoin(from, status)
 	c.recordStartAnswer(from, status)
 	// The reply to a ping must not overtake a fetch response, or the peer takes that for lost.

@@ -40,6 +40,10 @@ const (
 	skewedIdleRatio   = 0.6
 	skewPayloadBytes  = 64 << 10
 	minSkew, maxSkew  = 0.6, 1.4
+	// From skewedIdleRatio to unskewedIdleRatio, idle CPU time buys latency: a block takes at most idleIntervalPercent of
+	// BlockInterval. That share rises to the whole at largePayloadBytes, where the ledger needs its CPU time itself.
+	idleIntervalPercent = 40
+	largePayloadBytes   = 1 << 20
 )
 
 // Config is what NewPacer needs.
@@ -68,8 +72,8 @@ type Pacer struct {
 // NewPacer returns a Pacer with a full bucket.
 func NewPacer(config Config) *Pacer { return &Pacer{config: config} }
 
-// NextProposalTime returns when the bucket next has a token. Only a full block is followed by another within
-// BlockInterval before it commits, so that several blocks in progress do not make a quiet ledger's blocks smaller.
+// NextProposalTime returns when the bucket next has a token. Before its commit, only a full block is followed by another
+// within an interval, so that the discount for small blocks does not multiply those of a quiet ledger.
 func (p *Pacer) NextProposalTime() clock.Instant {
 	if len(p.proposalTimes) > 0 {
 		return max(p.nextProposalAt, p.nextPipelinedAt)
@@ -85,6 +89,19 @@ func (p *Pacer) getIdleRatio() float64 {
 		return 0
 	}
 	return p.config.GetIdleCPURatio()
+}
+
+// HasIdleCPU reports whether the machine is dedicated, or far from a shortage of CPU time.
+func (p *Pacer) HasIdleCPU() bool { return p.getIdleRatio() > highIdleRatio }
+
+// shortenInterval returns interval, or less if the machine is mostly idle.
+func (p *Pacer) shortenInterval(interval time.Duration) time.Duration {
+	idleRatio := p.getIdleRatio()
+	if idleRatio <= skewedIdleRatio {
+		return interval
+	}
+	percent := idleIntervalPercent + (100-idleIntervalPercent)*min(p.payloadBytes, largePayloadBytes)/largePayloadBytes
+	return interpolateInterval(min(interval, p.config.BlockInterval*time.Duration(percent)/100), interval, idleRatio, unskewedIdleRatio, skewedIdleRatio)
 }
 
 func (p *Pacer) computeInterval() time.Duration {
@@ -113,11 +130,11 @@ func (p *Pacer) RecordProposal(now clock.Instant, payloadBytes int, isFull bool)
 	if isFull {
 		return
 	}
-	p.nextPipelinedAt = now.Add(p.config.BlockInterval)
+	p.nextPipelinedAt = now.Add(p.shortenInterval(p.config.BlockInterval))
 	chargedBytes := min(max(payloadBytes, tokenPayloadBytes/minTokenDivisor), tokenPayloadBytes)
 	interval := p.computeInterval()
 	cost := interpolateInterval(interval*time.Duration(chargedBytes)/tokenPayloadBytes, interval, cmp.Or(p.getIdleRatio(), 1), unskewedIdleRatio, skewedIdleRatio)
-	p.nextProposalAt = min(max(p.nextProposalAt, now.Add(-burstBlocks*p.config.BlockInterval)), now).Add(cost)
+	p.nextProposalAt = min(max(p.nextProposalAt, now.Add(-burstBlocks*p.config.BlockInterval)), now).Add(p.shortenInterval(cost))
 }
 
 // RecordCommit measures the overhead of a block, if this replica has proposed it.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -13,6 +14,10 @@ func runAtDistance(t *testing.T, name string, body func(*busyScenario)) {
 	roundTrips := [proof.ReplicaCount][proof.ReplicaCount]time.Duration{{0, 10, 20, 30}, {10, 0, 15, 25}, {20, 15, 0, 20}, {30, 25, 20, 0}}
 	options := DefaultOptions(1)
 	options.Replica.Consensus.PartialCheckBytes, options.MaxLinkLatency = 1, 100*time.Microsecond
+	options.ConfigureReplica = func(_ *Node, config *replica.Config, host replica.Host) replica.Host {
+		config.GetIdleCPURatio = func() float64 { return 1 }
+		return host
+	}
 	runWhileBusyWithOptions(t, name, options, func(s *busyScenario) {
 		s.AddRule(func(p *Packet) {
 			if p.Frame != nil {
@@ -23,6 +28,19 @@ func runAtDistance(t *testing.T, name string, body func(*busyScenario)) {
 		s.expect(worst <= 600*time.Millisecond, "the worst latency is %v, expected at most 600ms", worst)
 		s.expectViewChanges(0)
 		body(s)
+	})
+}
+
+func TestDistantReplicasDoNotWaitForPartialLocks(t *testing.T) {
+	t.Parallel()
+	runAtDistance(t, "nearest_follower", func(s *busyScenario) {
+		follower := s.Replicas(source)[1]
+		before := follower.Status().Consensus
+		worst := s.measureWorstLatency(3 * time.Second)
+		after := follower.Status().Consensus
+		waitCount := after.PartialPrepareTimeouts + after.VotesWithPartialLock - before.PartialPrepareTimeouts - before.VotesWithPartialLock
+		s.t.Logf("worst latency %v in %d blocks", worst, after.BlocksCommitted-before.BlocksCommitted)
+		s.expect(waitCount == 0, "the follower waited for %d partial locks, expected 0", waitCount)
 	})
 }
 
