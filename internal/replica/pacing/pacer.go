@@ -91,8 +91,8 @@ func (p *Pacer) getIdleRatio() float64 {
 	return p.config.GetIdleCPURatio()
 }
 
-// HasIdleCPU reports whether the machine is dedicated, or far from a shortage of CPU time.
-func (p *Pacer) HasIdleCPU() bool { return p.getIdleRatio() > highIdleRatio }
+// HasIdleCPU reports whether the machine is dedicated, or not short of CPU time.
+func (p *Pacer) HasIdleCPU() bool { return p.getIdleRatio() > lowIdleRatio }
 
 // shortenInterval returns interval, or less if the machine is mostly idle.
 func (p *Pacer) shortenInterval(interval time.Duration) time.Duration {

@@ -101,3 +101,22 @@ func TestSmallLedgersWaitLongerOnlyOnABusyMachine(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleCPUShortensTheIntervalOfSmallerBlocks(t *testing.T) {
+	for _, test := range []struct {
+		idleRatio                          float64
+		payloadBytes, expectedMilliseconds int
+	}{
+		{1, tokenPayloadBytes, 20},
+		{1, largePayloadBytes / 2, 35},
+		{1, 2 * largePayloadBytes, 50},
+		{skewedIdleRatio, skewPayloadBytes, 50},
+	} {
+		p := NewPacer(Config{BlockInterval: 50 * time.Millisecond, MaxBlockInterval: 250 * time.Millisecond, GetIdleCPURatio: func() float64 { return test.idleRatio }})
+		p.payloadBytes = test.payloadBytes
+		p.RecordProposal(0, test.payloadBytes, false)
+		if interval := p.NextProposalTime().Sub(0).Round(time.Millisecond); int(interval.Milliseconds()) != test.expectedMilliseconds {
+			t.Errorf("%+v: the next block is due after %s", test, interval)
+		}
+	}
+}

@@ -34,6 +34,7 @@ func runAtDistance(t *testing.T, name string, body func(*busyScenario)) {
 func TestDistantReplicasDoNotWaitForPartialLocks(t *testing.T) {
 	t.Parallel()
 	runAtDistance(t, "nearest_follower", func(s *busyScenario) {
+		s.measureWorstLatency(4 * time.Second) // The estimate of the distance rises in steps.
 		follower := s.Replicas(source)[1]
 		before := follower.Status().Consensus
 		worst := s.measureWorstLatency(3 * time.Second)
