@@ -34,6 +34,8 @@ Reads went to replicas 0 to 2, so to the leader, and all watches went to one fol
 | Which follower is slow? | Compare two, as before; or all three | All three. With two, a lag of 25 ms made a correct follower the suspect, which sent the next watches to the one that was cut off. |
 | When do watches leave a silent follower? | Each at its timeout of three latencies; or all at once | All at once, after 300 ms of silence while others respond. A watch that arrives much later needs the archive. |
 
+A stale follower answers first, so the entries on which all agree resolve without the last replica. That hid it at first: two replicas seemed to be at fault. One that is outvoted now counts before one that is late.
+
 A session now also sends once it has 128 entries, instead of lingering for up to 100 ms.
 
 ## Retries of shed orders
@@ -47,6 +49,22 @@ The generator had one queue for all shed orders, and repeated them at twice the 
 It now has one queue per ledger, which it repeats in order until an attempt is shed. New transfers that need that ledger wait behind it.
 In a queue model at two thirds of the capacity, such a client recovers from stalls of 0.7 to 3 s at most 0.3 s later than one without a limiter, so the limiter's rules stayed as they were.
 The model also gives the budget of a failover: with a normal latency of 0.5 s, a stall of 1.5 s leaves orders above 1 s for 3.8 s, and one of 3 s for 8.2 s.
+
+### The retries of the independent check
+
+Under `tools/promisecheck`, rules version 4 had [five times the release's retries](independent-check-v4.md#runs) and 20% less goodput. We repeated that run on 32 cores with each queue,
+once, and printed the limiter's counts every 10 s. The host withheld 3 cores on average during the first run, and none during the second.
+
+| | One queue | One per ledger |
+|---|---|---|
+| Peak load: transfers/s; p99 | 9,431; 72 s | 15,609; 34 s |
+| Orders finished per second, in the 40 s after the scheduled faults | 8,200 to 11,900 | 22,300 to 24,100 |
+| Their mean latency from admission, ms | 603 to 956 | 586 to 901 |
+| Full windows met per second in that time | 37,000 to 50,000 | At most 200 |
+
+With one queue the limiter stayed at its lowest limit long after the faults, on all busy ledgers at once, and the retries themselves kept it there. Their count measures how long
+the queue was not empty. The release has the same queue. It released an order's permit at the settlement, while version 4 holds it until the registration, so its latency is nearer to that limit of 0.66 s.
+That probably explains the difference between them; we did not test it. The rest of the shortfall is the check's hot set: 11,000 receipts at 0.6 s allow about 25,000 transfers/s.
 
 ## Faults under load
 

@@ -79,7 +79,7 @@ One more run had the machine to itself: [40 ledgers at the peak](../docs/guarant
 | Its retries after `OVERLOADED` | 2,556,901 | 512,457 |
 | Overload of 80,000/s: transfers/s; p99 | 3,227; 16 s | 3,774; 16 s |
 
-Both fall far behind, and `9872a4d` had reached 18,607/s. The load generators differ, and we did not look for the cause of the additional retries.
+Both fall far behind, and `9872a4d` had reached 18,607/s. The load generators differ. The cause of the additional retries was [found later](clients-at-high-rates.md#the-retries-of-the-independent-check).
 
 Three more runs failed for faults of the checker. It had expected an outcome for an order that was built after the retirement, an error from a run of the
 command that had nothing left to wait for, and an answer within 3 s from the query of the last find. One run of the tests found the third find again,
