@@ -28,7 +28,7 @@ One owner of 2 million receipts, 4 ledgers, on a machine with a load average of 
 | All 200 pages from two gateways in turn | fails | 87 s, each receipt once; peaks of 664 and 574 MiB |
 | Totals | with the first page | 7.8 s; 1,454 MiB, because parts for totals get 1/16 of the machine's memory |
 
-Gateways that take turns each read every part, which is why the walk is slow.
+Gateways that take turns each read every part, which is why the walk is slow. A later run on the busy machine had a first page of 0.17 s, and the whole of `holdings` took 13.0 s in 222 MiB.
 
 **What it costs.** Totals need every receipt, and replicas at different heights cannot be made to agree on a sum. So a long list has totals only on request, and cannot list suspect receipts first.
 A list of several parts, or from several gateways, is no longer one moment: a merge between two pages can be counted twice or not at all. `ListHoldings`, `exposure` and `reconcile` remain one listing.
