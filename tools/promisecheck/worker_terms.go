@@ -65,24 +65,31 @@ func (w *worker) drawOtherOwner(excluded receipt.PublicKey) receipt.PublicKey {
 	}
 }
 
-// buildUnauthorizedOrder returns a transfer that one party signs under a random rule, which the terms rarely allow.
+// buildUnauthorizedOrder returns a transfer of the input with a wrong signer, or with the claim that its lock has expired.
 func (w *worker) buildUnauthorizedOrder(terms *call, options client.Options) *client.Request {
 	state := &terms.Inputs[0]
 	rule, signer := receipt.RuleOwner, state.Owner
-	switch w.random.IntN(5) {
-	case 0:
-		rule = receipt.RuleExpiredLock
-	case 1:
-		rule, signer = receipt.RuleHolder, w.drawOwner()
-	case 2:
+	switch choice, isFrozen := w.random.IntN(4), state.Terms.HasFreeze(); {
+	case choice == 0:
+	case choice == 1 && isFrozen && state.Terms.HasLock():
+		rule, signer = receipt.RuleHolder, state.Terms.Lock.Holder
+	case isFrozen:
 		rule, terms.Ledger, terms.Owner, terms.Change = receipt.RuleFreeze, state.Controller, state.Owner, changeUnfreeze
+	case choice == 1:
+		rule = receipt.RuleExpiredLock
+	default:
+		rule, signer = receipt.RuleHolder, w.drawOtherOwner(state.Terms.Lock.Holder)
 	}
 	item := receipt.NewTransfer(state, terms.Owner)
 	if rule != receipt.RuleOwner {
 		item.Inputs[0].Authorization = &receipt.Authorization{Rule: rule, Signers: []receipt.PublicKey{signer}}
 	}
+	lifetime := maxLifetime
+	if rule == receipt.RuleExpiredLock {
+		lifetime = maxRacingLifetime // Only a deadline before the expiry proves the order invalid.
+	}
 	header := receipt.OrderHeader{
-		Reference: options.Reference, Destination: terms.Ledger, Deadline: receipt.NewTimestamp(time.Now().Add(options.Lifetime)),
+		Reference: options.Reference, Destination: terms.Ledger, Deadline: receipt.NewTimestamp(time.Now().Add(lifetime)),
 		Trusted: options.Trusted, AllowTainted: options.AllowTainted,
 	}
 	return w.writer.MarkNew(client.NewOrder(w.writer.Network(), receipt.Order{Header: header, Items: []receipt.Item{item}}, terms.Inputs))
