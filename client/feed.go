@@ -54,7 +54,7 @@ type FeedPage struct {
 type FeedPosition struct {
 	Network receipt.NetworkID `json:"network"`
 	Owner   receipt.PublicKey `json:"owner"`
-	Heights FeedCursor        `json:"heights"`
+	Heights FeedCursor        `json:"heights,omitzero"`
 	// AsHolder is that of the Owner.
 	AsHolder bool `json:"as_holder,omitempty"`
 	// Offsets counts the events already returned from the block after each height.

@@ -75,3 +75,13 @@ func TestFeedAndWarrantSearchNameRetiredLedgers(t *testing.T) {
 		}
 	}
 }
+
+// If a ledger has pruned its first block, a new feed of an owner with a tainted receipt starts with a page of alerts only.
+func TestCursorBeforeTheFirstEventIsAccepted(t *testing.T) {
+	expected := feedPosition{Alerts: client.AlertPosition{0: {Missed: label.NewSet(1)}}}
+	actual, err := new(gateway).parseFeedPosition(httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/?cursor="+*encodeCursor(expected), nil), label.Set{})
+	requireNoError(t, err)
+	if len(actual.Heights) > 0 || actual.Alerts[0].Missed != expected.Alerts[0].Missed {
+		t.Errorf("position is %+v, expected %+v", actual, expected)
+	}
+}
