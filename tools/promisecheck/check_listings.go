@@ -24,13 +24,18 @@ func (l *listing) isRequired(o *output) bool {
 
 // isCovered reports whether the listing has o or, if o was consumed in time, its successors.
 func (l *listing) isCovered(o *output) bool {
-	return l.isListed[o] || !l.isRequired(o) ||
-		o.consumer != nil && o.consumer.submittedAt < l.End && !slices.ContainsFunc(o.children, func(child *output) bool { return !l.isCovered(child) })
+	isMissing := func(child *output) bool { return l.isComparable(o, child) && !l.isCovered(child) }
+	return l.isListed[o] || !l.isRequired(o) || o.consumer != nil && o.consumer.submittedAt < l.End && !slices.ContainsFunc(o.children, isMissing)
+}
+
+// isComparable is false if the parts of a long list may show parent and child at different moments.
+func (l *listing) isComparable(parent, child *output) bool {
+	return !l.IsLongList || parent.ID == child.ID
 }
 
 func (l *listing) hasListedAncestor(o *output) bool {
 	return slices.ContainsFunc(o.parents, func(parent *output) bool {
-		return !parent.isConsumedBefore(l.Start) && (l.isListed[parent] || l.hasListedAncestor(parent))
+		return l.isComparable(parent, o) && !parent.isConsumedBefore(l.Start) && (l.isListed[parent] || l.hasListedAncestor(parent))
 	})
 }
 

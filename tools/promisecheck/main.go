@@ -170,6 +170,9 @@ func runCheck(ctx context.Context, parentDirectory string, o options) (report, e
 	if o.hasDoubleSpend && o.hasPolicyChanges {
 		return report{}, errors.New("-double-spend and -policy-changes exclude each other, because the lie depends on the policy")
 	}
+	if o.hasDoubleSpend && o.hasRetirement && o.network.RetentionSize > 0 && !o.network.Policies.RequireConfirmed {
+		return report{}, errors.New("-double-spend with -retention-size needs -require-confirmed, because a saved second copy delays the pruning before the retirement")
+	}
 	directory, err := os.MkdirTemp(parentDirectory, "promisecheck-")
 	if err != nil {
 		return report{}, err
