@@ -38,21 +38,16 @@ func (s *Store) AppendLockedBlocks(firstHeight uint64, blocks [][]byte, lock []b
 	if s.prepareAppend(records...) != nil {
 		return
 	}
-	s.reserveBlockBuffers(len(records))
 	for index := range records {
-		stored[index] = s.compressRecord(records[index], &s.blockBuffers[index])
+		buffer := compressionBuffers.Get().(*[]byte)
+		defer compressionBuffers.Put(buffer)
+		stored[index] = s.compressRecord(records[index], buffer)
 	}
 	s.appendRecords(func() {
 		for index := range records {
 			s.appendBlockRecord(records[index], stored[index])
 		}
 	})
-}
-
-func (s *Store) reserveBlockBuffers(count int) {
-	for len(s.blockBuffers) < count {
-		s.blockBuffers = append(s.blockBuffers, nil)
-	}
 }
 
 // AppendBlock stores one block. Without a lock, it replaces the uncommitted blocks only together with

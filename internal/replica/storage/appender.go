@@ -1,6 +1,9 @@
 package storage
 
-import "unsafe"
+import (
+	"sync"
+	"unsafe"
+)
 
 const (
 	// pageBytes is the alignment of direct I/O.
@@ -28,7 +31,7 @@ type appender struct {
 	buffer       []byte // the file's contents from bufferOffset on
 	bufferOffset int64
 	writtenBytes int64
-	// detached holds the file's contents from detachedOffset on while they are being written, and is the spare buffer otherwise.
+	// detached holds the file's contents from detachedOffset on while they are being written.
 	detached       []byte
 	detachedOffset int64
 }
@@ -73,10 +76,13 @@ func (a *appender) appendBytes(data []byte) {
 	a.buffer = append(a.buffer, data...)
 }
 
+// spareBuffers holds *[]byte that are empty and aligned.
+var spareBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // detachBuffer starts a flush. Until finishFlush, appends may run beside writeDetached.
 func (a *appender) detachBuffer() {
 	wholeBytes := len(a.buffer) &^ (pageBytes - 1)
-	a.buffer, a.detached, a.detachedOffset = a.detached[:0], a.buffer, a.bufferOffset
+	a.buffer, a.detached, a.detachedOffset = *spareBuffers.Get().(*[]byte), a.buffer, a.bufferOffset
 	a.appendBytes(a.detached[wholeBytes:])
 	a.bufferOffset += int64(wholeBytes)
 }
@@ -84,7 +90,10 @@ func (a *appender) detachBuffer() {
 // writeDetached changes nothing that getUnwritten uses.
 func (a *appender) writeDetached() error { return a.writePages(a.detached, a.detachedOffset) }
 
-func (a *appender) finishFlush() { a.writtenBytes = a.detachedOffset + int64(len(a.detached)) }
+func (a *appender) finishFlush() {
+	spareBuffers.Put(new(a.detached[:0]))
+	a.writtenBytes, a.detached = a.detachedOffset+int64(len(a.detached)), nil
+}
 
 // getUnwritten returns the bytes of a record that ends after writtenBytes.
 func (a *appender) getUnwritten(location extent) []byte {

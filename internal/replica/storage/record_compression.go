@@ -2,6 +2,7 @@ package storage
 
 import (
 	"maps"
+	"sync"
 	"unsafe"
 
 	"github.com/klauspost/compress/s2"
@@ -17,6 +18,9 @@ const (
 	// minSkippedBytes limits Options.SkipsCompression to the fields of a busy ledger.
 	minSkippedBytes = 128 << 10
 )
+
+// compressionBuffers holds *[]byte. A full window needs several, which the garbage collector frees afterwards.
+var compressionBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // getBulkField returns the block of a block record, and the events of a commit record.
 func (r *record) getBulkField() *[]byte {

@@ -75,9 +75,9 @@ func (s *Store) startSegment(firstHeight uint64, blocks []record, entries ...sto
 	var uncommitted uncommittedBlocks
 	appendRecord(output, created.salt, s.buildStateRecord(&uncommitted))
 	appendEntries(created, output, entries)
-	s.reserveBlockBuffers(1)
+	var buffer []byte
 	for _, block := range blocks {
-		location := appendRecord(output, created.salt, s.compressRecord(block, &s.blockBuffers[0]))
+		location := appendRecord(output, created.salt, s.compressRecord(block, &buffer))
 		uncommitted.addBlock(blockRecord{block.height, location, block}, len(block.fields[1]) > 0)
 	}
 	if err := publishSegment(s.directory, created, output); err != nil {
@@ -89,11 +89,8 @@ func (s *Store) startSegment(firstHeight uint64, blocks []record, entries ...sto
 	if s.active != nil && s.active.commitCount > 0 {
 		s.insertSegments(s.active)
 	}
-	if previous != nil {
-		output.detached = previous.detached[:0]
-		if cap(previous.buffer) > cap(output.buffer) {
-			output.buffer = append(previous.buffer[:0], output.buffer...)
-		}
+	if previous != nil && cap(previous.buffer) > cap(output.buffer) {
+		output.buffer = append(previous.buffer[:0], output.buffer...)
 	}
 	s.active, s.output, s.uncommitted, s.mayHaveTask = created, output, uncommitted, true
 	s.rolloverSize = created.sizeBytes + s.computeSegmentBytes()

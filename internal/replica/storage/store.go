@@ -90,7 +90,6 @@ type Store struct {
 	damage         string // the content of the recovery file, while it exists
 	positionSynced bool
 	positionBuffer [pageBytes]byte
-	blockBuffers   [][]byte // for compression
 
 	// commitBuffer is for the compression of AppendBlock and AppendCommit.
 	commitBuffer       []byte

@@ -54,8 +54,8 @@ type Store struct {
 	keyBuffer         []byte
 
 	// savepoints are the finished transactions that are not committed, oldest first.
-	savepoints    []undoLog
-	spareUndoLogs []undoLog
+	savepoints   []undoLog
+	spareUndoLog undoLog
 }
 
 // NewStore returns a Store without tables. They must all be declared before the first
@@ -157,7 +157,7 @@ func (s *Store) SizeBytes() int64 {
 // Close empties the store. No Checkpoint may be in WriteFiles.
 func (s *Store) Close() {
 	s.closeTransaction()
-	s.savepoints, s.spareUndoLogs = nil, nil
+	s.savepoints, s.spareUndoLog = nil, undoLog{}
 	s.replaceContents(s.makeEmptyContents(), newFileSet(), 0)
 }
 

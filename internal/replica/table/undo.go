@@ -2,11 +2,12 @@ package table
 
 import (
 	"slices"
+	"sync"
 	"unsafe"
 )
 
-// maxRetainedUndoBytes bounds the undo buffers that are kept for later transactions.
-// It exceeds what a window of full blocks needs, so that an overloaded replica does not regrow them for each.
+// maxRetainedUndoBytes bounds the undo buffer that is kept for a later transaction.
+// It exceeds what a full block needs, so that an overloaded replica does not regrow it for each.
 const maxRetainedUndoBytes = 64 << 20
 
 // undoLog holds what one transaction changed. Each change has an inverse that
@@ -123,22 +124,26 @@ func (s *Store) closeTransaction() undoLog {
 	return closed
 }
 
+// surplusUndoLogs holds the buffers that only a deep window needs, so that the garbage collector frees them afterwards.
+var surplusUndoLogs sync.Pool
+
 // reuseUndoLog gives the transaction that begins the buffers of an earlier one.
 func (s *Store) reuseUndoLog() {
-	if last := len(s.spareUndoLogs) - 1; last >= 0 {
-		s.undo = s.spareUndoLogs[last]
-		s.spareUndoLogs = slices.Delete(s.spareUndoLogs, last, last+1)
+	if s.spareUndoLog.tables != nil {
+		s.undo, s.spareUndoLog = s.spareUndoLog, undoLog{}
+	} else if surplus, found := surplusUndoLogs.Get().(*undoLog); found {
+		s.undo = *surplus
 	}
 }
 
 // recycleUndoLog keeps the buffers of u, whose transaction has been committed or reverted.
 func (s *Store) recycleUndoLog(u undoLog) {
-	retainedBytes := u.getCapacityBytes()
-	for index := range s.spareUndoLogs {
-		retainedBytes += s.spareUndoLogs[index].getCapacityBytes()
-	}
-	if retainedBytes <= maxRetainedUndoBytes {
-		clear(u.tables)
-		s.spareUndoLogs = append(s.spareUndoLogs, undoLog{tables: u.tables[:0], changes: u.changes[:0], data: u.data[:0]})
+	clear(u.tables)
+	switch empty := (undoLog{tables: u.tables[:0], changes: u.changes[:0], data: u.data[:0]}); {
+	case u.getCapacityBytes() > maxRetainedUndoBytes:
+	case s.spareUndoLog.tables == nil:
+		s.spareUndoLog = empty
+	default:
+		surplusUndoLogs.Put(new(empty))
 	}
 }
