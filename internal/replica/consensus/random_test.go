@@ -96,8 +96,11 @@ func (s *schedule) adoptTwoOldDisks() bool {
 	}
 	for index, n := range nodes {
 		if index < 2 {
-			n.log.records, n.marks = n.log.records[:max(1, len(n.log.records)-s.random.IntN(5))], memoryMarks{}
-			n.log.dropBlockWithoutCommit()
+			old := &memoryLog{records: n.log.records[:max(1, len(n.log.records)-s.random.IntN(5))]}
+			old.dropBlockWithoutCommit()
+			if old.HighestHeight() > 0 { // An operator cannot adopt every directory without a block.
+				n.log, n.marks = old, memoryMarks{}
+			}
 		}
 		if err := n.adoptDisk(); err != nil {
 			s.t.Fatal(err)
