@@ -30,6 +30,11 @@ func (d *Detector) handleForwardedFault(sender label.LedgerID, fault faults.Faul
 		return true
 	}
 	d.refusedForwards[id] = true
+	d.readPoint.AfterCommit(func(isCommitted bool) {
+		if !isCommitted { // The block that replaces it can have the same time, and a valid accusation.
+			delete(d.refusedForwards, id)
+		}
+	})
 	d.loop.Logger().Warn("refused a forwarded accusation", "sender", sender, "accused", fault.Accused, "error", err)
 	return true
 }

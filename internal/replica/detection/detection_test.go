@@ -186,6 +186,17 @@ func TestInvalidForwardedAccusationDoesNotSuppressAValidOne(t *testing.T) {
 	}
 }
 
+// A replica executes a large block before it has verified the deliveries. A lying leader can forge one, and give the real one's block the same time.
+func TestAccusationOfARevertedBlockDoesNotSuppressAValidOne(t *testing.T) {
+	const sender, accused = 2, 3
+	f := newFixture(t)
+	f.forwarded[sender], f.readPoint = []faults.Fault{newDeclaredFault(accused, prooftest.Owner)}, *eventloop.NewPendingReadPoint(1, 0)
+	f.expectAccusedAfter(resubmitInterval)
+	f.readPoint.Resolve(false)
+	f.forwarded[sender], f.readPoint = []faults.Fault{newDeclaredFault(accused, prooftest.Authority)}, eventloop.ReadPoint{}
+	f.expectAccusedAfter(resubmitInterval, accused)
+}
+
 func TestForkOfAHeaderFromBeforeTheStartIsDetected(t *testing.T) {
 	chain := prooftest.Chain{Ledger: 1}
 	chain.AddEmptyBlocks(2)
