@@ -190,6 +190,7 @@ func TestInvalidForwardedAccusationDoesNotSuppressAValidOne(t *testing.T) {
 func TestAccusationOfARevertedBlockDoesNotSuppressAValidOne(t *testing.T) {
 	const sender, accused = 2, 3
 	f := newFixture(t)
+	f.expectAccusedAfter(resubmitInterval) // The first round takes the manifest for a new one, which clears all refusals.
 	f.forwarded[sender], f.readPoint = []faults.Fault{newDeclaredFault(accused, prooftest.Owner)}, *eventloop.NewPendingReadPoint(1, 0)
 	f.expectAccusedAfter(resubmitInterval)
 	f.readPoint.Resolve(false)
