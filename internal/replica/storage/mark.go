@@ -39,6 +39,8 @@ type MarkLocation struct {
 type Seal interface {
 	// Apply seals both files, unless their file system cannot.
 	Apply() error
+	// RecordStamp follows each sync of the mark. Afterwards no mark with an earlier stamp is sealed.
+	RecordStamp(stamp int64)
 	// IsIntact reports whether both files are sealed, and are the ones that had fileIdentity.
 	IsIntact(fileIdentity string) bool
 }
@@ -163,6 +165,9 @@ func (m *MarkFile) writeFile() error {
 	_, err := m.file.WriteAt(sector[:], 0)
 	err = errors.Join(err, m.file.Sync())
 	m.isSynced = err == nil
+	if m.isSynced && m.location.Seal != nil {
+		m.location.Seal.RecordStamp(getStamp(sector[:]))
+	}
 	return err
 }
 

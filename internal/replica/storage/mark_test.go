@@ -54,6 +54,7 @@ func TestMarkBindingDetectsCopies(t *testing.T) {
 		"mark_sparse_copy":            {"cp -p --sparse=always copy/mark replica/mark", false},
 		"mark_not_truncated":          {"dd conv=notrunc status=none if=copy/mark of=replica/mark && touch -r copy/mark replica/mark", false},
 		"mark_sector_patched":         {"sleep 1 && dd conv=notrunc status=none count=1 if=copy/mark of=replica/mark", false},
+		"mark_patched_and_backdated":  {"dd conv=notrunc,sparse status=none if=copy/mark of=replica/mark && touch -r copy/mark replica/mark", false},
 		"archive_extracted":           {"tar -C copy -cf old.tar . && tar -C replica -xf old.tar", false},
 		"archive_overwritten":         {"tar -C copy --format=posix --sparse -cf old.tar . && tar -C replica --overwrite -xf old.tar", false},
 		"hard_linked":                 {"cp -al replica linked", false},
@@ -63,17 +64,31 @@ func TestMarkBindingDetectsCopies(t *testing.T) {
 			t.Parallel()
 			root := t.TempDir()
 			marks := openMarkIn(t, root)
-			command := exec.Command("sh", "-c", "cp -a replica copy && sleep 0.1 && "+test.command)
-			command.Dir = root
-			if err := errors.Join(marks.CheckBinding(), marks.WriteMark([]byte("1")), marks.WriteMark([]byte("2")), marks.Close(), command.Run()); err != nil {
-				t.Fatal(err)
-			}
+			command := exec.Command("sh", "-c", "sleep 0.1 && "+test.command)
+			copyCommand := exec.Command("cp", "-a", "replica", "copy")
+			command.Dir, copyCommand.Dir = root, root
+			requireNoError(t, errors.Join(marks.CheckBinding(), marks.WriteMark([]byte("1")), copyCommand.Run(), marks.WriteMark([]byte("2")), marks.Close(), command.Run()))
 			marks = openMarkIn(t, root)
 			defer marks.Close()
 			if err := marks.CheckBinding(); (err == nil) != test.expectedBound {
 				t.Fatalf("CheckBinding returned %v, expected bound to be %t", err, test.expectedBound)
 			}
 		})
+	}
+}
+
+// mv keeps a file's inode and blocks, as chgrp does.
+func TestFilesThatWereMovedAsideAndBackAreNotBound(t *testing.T) {
+	root := t.TempDir()
+	for _, script := range []string{"mkdir old && mv replica/* old/", "rm -r replica/* && mv old/* replica/"} {
+		marks, command := openMarkIn(t, root), exec.Command("sh", "-c", "sleep 0.1 && "+script)
+		command.Dir = root
+		requireNoError(t, errors.Join(marks.WriteMark([]byte(script)), marks.Close(), command.Run()))
+	}
+	marks := openMarkIn(t, root)
+	defer marks.Close()
+	if marks.CheckBinding() == nil {
+		t.Error("CheckBinding returned nil, expected an error")
 	}
 }
 
