@@ -152,11 +152,12 @@ func (d *database) Close() error {
 }
 
 func (d *database) executeCommand(ctx context.Context, command *Command) ([]Record, error) {
-	records, err := d.executeInGenerations(ctx, command)
-	if err == nil && command.Kind == commandDeleteBefore {
-		err = d.deleteFrozenBefore(command.Cutoff)
+	if command.Kind == commandDeleteBefore {
+		if err := d.deleteFrozenBefore(command.Cutoff); err != nil {
+			return nil, err
+		}
 	}
-	return records, err
+	return d.executeInGenerations(ctx, command)
 }
 
 func (d *database) executeInGenerations(ctx context.Context, command *Command) ([]Record, error) {
@@ -242,6 +243,9 @@ func (d *database) writeRecord(record *Record, entries ...entry) error {
 
 // deleteBefore deletes the keys first, so that an interruption leaves no key without its request.
 func (d *database) deleteBefore(ctx context.Context, cutoff receipt.Timestamp) error {
+	if err := d.checkNoFrozenOrdersBefore(cutoff); err != nil {
+		return err
+	}
 	err := d.deleteKeysBefore(ctx, cutoff)
 	if err != nil {
 		return err

@@ -44,7 +44,10 @@ func (d *database) openFrozenGenerations() error {
 		case !hasMarker && d.generationIndex > 0:
 			return fmt.Errorf("%w: %s is missing", ErrDamaged, getMarkerPath(directory))
 		case marker&frozenFlag == 0:
-			return nil
+			var isFrozen bool
+			if isFrozen, err = d.completeFreeze(hasMarker); !isFrozen {
+				return err
+			}
 		case marker == frozenFlag:
 			err = d.options.FS.RemoveAll(directory) // This completes an interrupted deletion.
 		default:
@@ -57,6 +60,27 @@ func (d *database) openFrozenGenerations() error {
 			return err
 		}
 	}
+}
+
+// completeFreeze freezes the current generation if a later one exists. A crash, or a disk that loses a write, can leave its marker without the flag.
+func (d *database) completeFreeze(hasMarker bool) (isFrozen bool, _ error) {
+	directory := d.getGenerationDirectory(d.generationIndex)
+	_, hasNext, err := readMarker(d.options.FS, d.getGenerationDirectory(d.generationIndex+1))
+	if err != nil || !hasNext {
+		return false, err
+	}
+	if !hasMarker {
+		return false, fmt.Errorf("%w: %s is missing", ErrDamaged, getMarkerPath(directory))
+	}
+	lastNumber, err := verifyDatabase(directory, d.options)
+	if err != nil {
+		return false, err
+	}
+	marker, err := replaceMarker(d.options.FS, directory, lastNumber|frozenFlag)
+	if err != nil {
+		return false, err
+	}
+	return true, errors.Join(marker.Close(), d.openFrozenGeneration(directory))
 }
 
 func (d *database) openFrozenGeneration(directory string) error {
@@ -158,30 +182,41 @@ func (d *database) readLatestValue(key []byte) ([]byte, error) {
 	return value, err
 }
 
-// deleteFrozenBefore deletes the frozen generations once all their orders precede cutoff.
-// It starts with the latest, because a key can name an order of an earlier generation.
+// deleteFrozenBefore deletes the frozen generations if all their orders precede cutoff. It starts
+// with the earliest, so that an interruption exposes no value that a later generation has replaced.
 func (d *database) deleteFrozenBefore(cutoff receipt.Timestamp) error {
 	d.usage.Lock()
 	defer d.usage.Unlock()
-	if d.isClosed.Load() || slices.ContainsFunc(d.frozen, func(frozen generation) bool { return mayHaveOrdersFrom(frozen.db, cutoff) }) {
+	if d.isClosed.Load() || slices.ContainsFunc(d.frozen, func(frozen generation) bool { return mayHaveOrders(frozen.db, encodeOrderBound(cutoff), []byte{prefixOrder + 1}) }) {
 		return nil
 	}
 	for len(d.frozen) > 0 {
-		latest := d.frozen[0]
-		marker, err := replaceMarker(d.options.FS, latest.directory, frozenFlag)
+		earliest := d.frozen[len(d.frozen)-1]
+		marker, err := replaceMarker(d.options.FS, earliest.directory, frozenFlag)
 		if err != nil {
 			return err
 		}
-		d.frozen = d.frozen[1:]
-		if err := errors.Join(marker.Close(), latest.db.Close(), d.options.FS.RemoveAll(latest.directory)); err != nil {
+		d.frozen = d.frozen[:len(d.frozen)-1]
+		if err := errors.Join(marker.Close(), earliest.db.Close(), d.options.FS.RemoveAll(earliest.directory)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func mayHaveOrdersFrom(db *pebble.DB, cutoff receipt.Timestamp) bool {
-	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: encodeOrderBound(cutoff), UpperBound: []byte{prefixOrder + 1}})
+// checkNoFrozenOrdersBefore returns an error if a frozen generation keeps orders that precede cutoff.
+// Deleting only their newer bindings and outcomes from the writable generation would expose the frozen ones.
+func (d *database) checkNoFrozenOrdersBefore(cutoff receipt.Timestamp) error {
+	for _, frozen := range d.frozen {
+		if mayHaveOrders(frozen.db, []byte{prefixOrder}, encodeOrderBound(cutoff)) {
+			return fmt.Errorf("nothing was deleted: the read-only database %s can only be deleted whole, and has later orders", frozen.directory)
+		}
+	}
+	return nil
+}
+
+func mayHaveOrders(db *pebble.DB, lowerBound, upperBound []byte) bool {
+	iterator, err := db.NewIter(&pebble.IterOptions{LowerBound: lowerBound, UpperBound: upperBound})
 	if err != nil {
 		return true
 	}

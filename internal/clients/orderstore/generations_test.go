@@ -81,3 +81,55 @@ func TestDamagedTableBlocksOnlyItsKeys(t *testing.T) {
 		t.Errorf("the pruned key has the records %v and error %v, expected none", found, err)
 	}
 }
+
+func freezeStore(t *testing.T, store *Store) {
+	checkError(t, store.attempt.backend.(*server).database.freezeGeneration())
+}
+
+func TestLaterGenerationIsNotIgnored(t *testing.T) {
+	directory := t.TempDir()
+	store := newTestStore(t, directory)
+	bindRecord(t, store, "early", newRecord(time.Now()))
+	unfrozenMarker := readFiles(t, directory)[markerName]
+	freezeStore(t, store)
+	records := map[string]Record{"late": bindRecord(t, store, "late", newRecord(time.Now().Add(2*time.Hour)))}
+	checkError(t, store.Close())
+	t.Run("the disk lost the last write of the marker", func(t *testing.T) {
+		files := readFiles(t, directory)
+		files[markerName] = unfrozenMarker
+		directory := writeFiles(t, files)
+		store := newTestStore(t, directory)
+		expectBinding(t, store, "late", records["late"])
+		checkError(t, store.Close())
+		files = readFiles(t, directory)
+		maps.DeleteFunc(files, func(path string, _ []byte) bool { return strings.HasPrefix(path, "generation-") })
+		expectRecordsOrErrors(t, files, records)
+	})
+	t.Run("the marker of a pruned generation is missing", func(t *testing.T) {
+		store := newTestStore(t, directory)
+		checkError(t, errors.Join(store.DeleteBefore(t.Context(), time.Now().Add(time.Hour)), store.Close()))
+		files := readFiles(t, directory)
+		delete(files, markerName)
+		expectRecordsOrErrors(t, files, records)
+	})
+}
+
+func TestPruningExposesNoEarlierValue(t *testing.T) {
+	store := newTestStore(t, t.TempDir())
+	refused, saved := newRecord(time.Now().Add(-2*time.Hour)), newRecord(time.Now().Add(-time.Hour))
+	bindRecord(t, store, "retried", refused)
+	bindRecord(t, store, "recent", newRecord(time.Now().Add(time.Hour)))
+	freezeStore(t, store)
+	expected, err := store.BindKey(t.Context(), "retried", []Record{refused}, saved)
+	checkError(t, err)
+	if err := store.DeleteBefore(t.Context(), time.Now()); err == nil {
+		expected = nil
+	}
+	if found, err := store.FindByKey(t.Context(), "retried"); err != nil || len(found) != len(expected) {
+		t.Errorf("the key has %d records and error %v, expected %d", len(found), err, len(expected))
+	}
+	checkError(t, store.DeleteBefore(t.Context(), time.Now().Add(2*time.Hour)))
+	if found, err := store.FindByKey(t.Context(), "retried"); err != nil || len(found) > 0 {
+		t.Errorf("the pruned key has %d records and error %v, expected none", len(found), err)
+	}
+}
