@@ -1,0 +1,80 @@
+# A window of blocks
+
+## Problem
+
+With one block in progress, a ledger's period was the sum of transfer, check, two round trips, execution and sync. On a cluster the busiest ledger made 8 full blocks a second,
+and the network stopped at 107,000 transfers/s. With replicas 40 ms apart it made 10 blocks a second. [The stages](replica-stages.md) could overlap only the work of one block.
+
+The rules are in [consensus](../docs/consensus.md#window). `experiments/window-model` had checked their safety before the code existed, but not their liveness.
+
+## Choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Invalid signatures under partial checks | Only a block's own partial lock vouches for it. Otherwise a follower checks the rest, and executes again if needed. | A list of invalid signatures in the block. It changes the payload's format, and saves a second execution only under attack. |
+| Locks behind large proposals | At most two blocks without a lock, and one block while a lock may take over 250 ms | A second connection. A certificate would overtake its block and cause fetches, and pings rely on the order of frames. Votes travel the other way, and never wait behind a proposal. |
+| Depth | The leader proposes while at most one block is unexecuted. | Filling all eight heights. That moves the queue from the pool into blocks, which a view change must send again. |
+| A new view's chain | The leader sends the ancestors, and nothing new until the first commit. | Followers fetch what they lack. That saves bytes, and needs a second meaning of a fetch response. |
+| Reports of a lower height than the follower's | The leader collects new reports and repeats its proposal. | Accepting them. A report forgotten in a recovery could then justify a chain across the nonce's barrier. |
+| Votes for a child before its parent's certificate | Allowed, so a lost certificate is made again. | Waiting for the parent's synced certificate. That costs a round trip and a sync per block. Only barriers wait. |
+| Catch-up | Large certified blocks use the same stages. | The old path on the event loop, which only small blocks keep. |
+
+## What went wrong
+
+- **A certificate without its parent's halts the ledger.** The first random schedules found it. With one block in progress, a certificate at h+1 proved that two honest replicas had synced that of h.
+  Now a power loss or a liar can leave only h+1's, and all replicas waited to fetch h's. A replica that has the blocks now takes part in a view change.
+- **A snapshot could be durable before the commits below it.** After a power loss of all four, each started from the snapshot, and the archive had a gap for good. One seed in 3,000 found it. The snapshot now syncs the log.
+- **A replica that had never joined** refused to while a certificate was lost, in two of those seeds.
+- **The first limit on unlocked blocks used only the last lock's delay.** After small blocks, the leader sent two of 2 MB into a link of 2.5 MB/s, and the view timed out. The delay is now scaled by size.
+- A lock above an installed snapshot was dropped at first, which forgets votes. A restart limit of eight heights also made each recovered replica time out, although its nonce makes the limit unnecessary.
+- [An independent check](independent-check-window.md) then found three more that the seeds had missed: a rebuild from an abandoned lock, a mark that a later commit hid, and a key change above an uncommitted parent.
+
+## Gain
+
+One host with 8 cores for all processes, under other load. The standard trace had every receipt on ledger 0, whose replicas ran without `shared_machine`. Both variants have stages and blocks of up to 8,192 requests,
+and differ only in `WindowBlocks`. They alternated, three runs each. A fault lasted for the last 8 of 12 s. No operation failed.
+
+| Case | Offered | Window of 1: transfers/s | Window of 8 | Window of 1: p99, ms | Window of 8 |
+|---|---|---|---|---|---|
+| Loopback | 70,000 | 55,054; 48,072; 58,269 | 57,240; 66,960; 63,170 | 1,737; 2,851; 1,933 | 1,835; 557; 1,278 |
+| Round trip 20 ms | 50,000 | 47,656; 40,953; 48,587 | 44,069; 47,726; 48,814 | 631; 2,458; 401 | 1,638; 852; 344 |
+| Round trip 30 ms | 40,000 | 38,494; 39,170; 39,124 | 39,812; 39,459; 39,260 | 721; 311; 279 | 332; 356; 365 |
+| Round trip 80 ms | 50,000 | 38,995; 35,793; 39,998 | 46,683; 47,122; 47,712 | 3,047; 4,194; 3,408 | 516; 463; 479 |
+| 40 ms per sync | 50,000 | 49,673; 37,224; 46,633 | 47,166; 46,931; 48,170 | 504; 2,294; 934 | 557; 512; 324 |
+
+The host's CPU is the limit in most of these, so **only the 80 ms row shows a gain beyond the drift**. Much of the gain over the earlier code comes from the larger blocks: 8,192 requests per round suffice for 50,000/s up to 160 ms.
+The first run at 20 ms with the window changed its view once, for a reason that was not recorded. The window was not measured by itself on a cluster.
+
+**Quiet ledgers.** Four ledgers at 100/s, before and after the window, without `shared_machine`. They made the same blocks and frames within 2%, and never two at once.
+CPU time rose by 13, 9 and 8% in three pairs with the old binary first, and by 6, 0 and 1% with the new one first. p50 was 37, 31 and 12 ms before, and 27, 21 and 13 after.
+
+**Leaders under load**, one run each, two ledgers at 12,000/s: the worst second's p99 was 0.3 s after a kill, 0.6 s after a cut-off and 1.1 s with syncs of 400 ms, with one view change each.
+At 40,000/s on one ledger, a leader that ran 30% of the time was replaced, with a p99 of 1.6 s over the run. **One that ran 50% of the time was kept**, and sustained the rate at a p99 of 0.66 s.
+A lower threshold was not built: a healthy leader at saturation also waits for two executions, and each false view change would cost a backlog.
+
+## Distance
+
+In four sites with round trips of 10 to 30 ms, a block took 63 ms, of which 40 are the quorum's round trips. Followers timed out of partial checks 1,200 times a second. A simulated ledger in such sites gave:
+
+| Followers | Worst latency of a transfer | Partial locks |
+|---|---|---|
+| Wait as before | 360 ms | 0 of 111 blocks |
+| Also wait for the farthest one (`experiments/partial-checks/wait_for_distant_follower.patch`) | 440 ms | 98 of 98 |
+| **Check everything at once if a peer is over 12 ms away and CPU time is not short**, with the shorter interval below | 320 ms | none |
+
+The simulator samples these latencies in steps of 40 ms.
+
+**Interval.** With a window, the wait for the next block is the other large part. On a dedicated or idle machine it now starts at 20 ms. Four such ledgers at 2,000/s, three pairs: p50 fell from 114, 109 and 93 ms to 71, 49 and 45,
+and p99 from 215, 217 and 154 ms to 348, 90 and 87. **The replicas' CPU time rose by half**, from 1.3 to 2.1 cores. At 100/s it rose by 8, 7 and 1%. Blocks of 1 MiB keep 50 ms, so the busiest ledgers pay nothing.
+
+## Catch-up
+
+At 220,000/s on a cluster, a replica that had been cut off fetched about 60 MB/s while the ledger committed 40. It made one request of 4 MiB at a time, so the peer's read, the transfer and the hashing took turns.
+It now asks both followers for consecutive ranges. On simulated links of 50 MB/s, it fetched about 80 MB/s instead of 45. Execution is probably the next limit, and the change was not measured on a cluster.
+
+## Checks
+
+The model's four defects, and each other rule of the window, are planted bugs that a script of `internal/replica/consensus` catches. Random seeds of the simulator also catch three: locks that rank by view alone, a key change
+that is no barrier, and the wait for a lost certificate. **2,000 seeds did not catch a restart limit of one block**, even with a monitor for it, because the other replicas lock the block first.
+
+After the fixes, 4,000 honest and 2,000 dishonest new seeds with deep windows passed. So did 1,850 with damaged or old disks, snapshots, compaction, policy changes or slow links under the same timing.
