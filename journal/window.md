@@ -27,7 +27,7 @@ The rules are in [consensus](../docs/consensus.md#window). `experiments/window-m
 - **A replica that had never joined** refused to while a certificate was lost, in two of those seeds.
 - **The first limit on unlocked blocks used only the last lock's delay.** After small blocks, the leader sent two of 2 MB into a link of 2.5 MB/s, and the view timed out. The delay is now scaled by size.
 - A lock above an installed snapshot was dropped at first, which forgets votes. A restart limit of eight heights also made each recovered replica time out, although its nonce makes the limit unnecessary.
-- [An independent check](independent-check-window.md) then found three more that the seeds had missed: a rebuild from an abandoned lock, a mark that a later commit hid, and a key change above an uncommitted parent.
+- An independent check then found three more that the seeds had missed: a rebuild from an abandoned lock, a mark that a later commit hid, and a key change above an uncommitted parent.
 
 ## Gain
 
