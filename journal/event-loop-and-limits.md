@@ -79,5 +79,8 @@ The archive's encoder was partly reading from the log, so it had a backlog.
 
 ## Wrong guesses
 
+- Shedding first ignored all proposed requests, so that a slow link would be no backlog. The window then hid up to 65,000 queued requests. A block now counts while it waits for the leader's execute stage.
+- `TestOverloadIsRejectedAndDrains` failed once on an overloaded host, with 21,481 errors where it needs a quarter of 100,000 orders. The pool of its devnet had not grown. With a window, about 52,000 orders
+  can be pending or answered unseen when the last one arrives, so only 15,000 errors were certain. It now sends 160,000 and needs a quarter of those; four runs had 60,000 to 71,000.
 - The loop's busy time on the test machine was three times its CPU time. An execution trace showed no lock and no system call behind that; the host's other processes were the likely cause.
 - The leader seemed to verify signatures twice. The second set is that of the owners in other ledgers' `Export`s.

@@ -65,6 +65,14 @@ func (e *Engine) GetNewestUncommitted() *Result {
 	return e.window.results[len(e.window.results)-1]
 }
 
+// ExecutedHeight returns the height of the last block whose execution has ended.
+func (e *Engine) ExecutedHeight() uint64 {
+	if newest := e.GetNewestUncommitted(); newest != nil {
+		return newest.ReadPoint.Height
+	}
+	return e.CommittedHeight()
+}
+
 // HasUncommittedBlock reports whether an execution has ended whose writes may be reverted.
 func (e *Engine) HasUncommittedBlock() bool { return e.GetOldestUncommitted() != nil }
 

@@ -31,6 +31,7 @@ type Consensus interface {
 type Engine interface {
 	PrepareRequests(encoded [][]byte, verify bool) []ledger.PreparedRequest
 	CommittedHeight() uint64
+	ExecutedHeight() uint64
 	NextBlockTime() receipt.Timestamp
 	// GetReadPoint needs the tables.
 	GetReadPoint() *eventloop.ReadPoint

@@ -60,7 +60,7 @@ func (p *Pool) checkLoad(sender *session.Session, encoded []byte) (api.ErrorCode
 	limit, pendingBytes := &p.backlogLimits[classifyRequest(encoded)], sender.PendingBytes()
 	switch {
 	case pendingBytes <= exemptPendingBytes:
-	case limit.isActive && limit.allowance <= 0 && p.QueuedCount() > 0 && 2*pendingBytes >= p.config.Sessions.MeanPendingBytes():
+	case limit.isActive && limit.allowance <= 0 && len(p.queue) > 0 && 2*pendingBytes >= p.config.Sessions.MeanPendingBytes():
 		return api.ErrorCode_OVERLOADED, errBacklog
 	case p.ReadsTablesOnSubmit() && p.congestedPeers.Intersects(p.config.Ledger.ListAwaitedLedgers(encoded)):
 		return api.ErrorCode_OVERLOADED, errCongested
@@ -110,14 +110,15 @@ func isSheddable(encoded []byte) bool {
 // updateBacklogLimits runs at a commit, before its requests are removed. It admits more
 // requests than the block has taken while the delay is below its target, and fewer above.
 func (p *Pool) updateBacklogLimits() {
-	isLeader := p.config.Consensus.IsLeader()
+	// A proposed block that waits for the execute stage is still part of the queue.
+	isLeader, executingHeight := p.config.Consensus.IsLeader(), p.config.Engine.ExecutedHeight()+1
 	var committedCounts [sizeClassCount]int
 	oldest := [sizeClassCount]clock.Instant{clock.Never, clock.Never}
 	for _, request := range p.queue {
 		class := classifyRequest(request.Encoded)
 		if request.isCommitted {
 			committedCounts[class]++
-		} else if !request.isProposed() && (request.isOwn() || isLeader) {
+		} else if isWaiting := !request.isProposed() || request.proposedHeight > executingHeight; isWaiting && (request.isOwn() || isLeader) {
 			oldest[class] = min(oldest[class], request.pendingSince)
 		}
 	}

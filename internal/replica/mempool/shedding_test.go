@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -55,5 +56,37 @@ func TestSlowBlocksAreNoBacklog(t *testing.T) {
 	shedCount := f.client.Sessions.OverloadedCount()
 	if shedCount > 0 {
 		t.Errorf("shedCount is %d, expected 0", shedCount)
+	}
+}
+
+// windowEngine has executed blocks above the committed one.
+type windowEngine struct {
+	heightEngine
+	executedHeight uint64
+}
+
+func (e *windowEngine) ExecutedHeight() uint64 { return e.executedHeight }
+
+func TestProposedBlocksAreABacklogOnlyWhileTheyWaitForExecution(t *testing.T) {
+	const blockCount = 4
+	for executedHeight, expected := range map[uint64]bool{2: true, blockCount: false} {
+		f := newFixture(t, 0, 1<<20)
+		engine := &windowEngine{heightEngine{Engine: f.config.Engine}, executedHeight}
+		f.config.Engine = engine
+		var blocks [blockCount][]ledger.PreparedRequest
+		for index := range blocks {
+			f.HandleSubmit(f.client.Reply, f.encodeRead(index))
+			f.admitAll()
+			blocks[index], _ = f.SelectRequests(blockdata.MaxRequestWeight)
+		}
+		f.host.AdvanceTime(targetQueueDelay)
+		for _, block := range blocks[:2] {
+			engine.height++
+			f.MarkCommitted(block)
+			f.RemoveCommitted(false)
+		}
+		if actual := f.backlogLimits[smallClass].isActive; actual != expected {
+			t.Errorf("the limit is active: %t with %d executed blocks, expected %t", actual, executedHeight, expected)
+		}
 	}
 }

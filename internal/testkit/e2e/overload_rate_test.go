@@ -71,7 +71,9 @@ func computeMedian(latencies []time.Duration) time.Duration {
 }
 
 func TestOverloadIsRejectedAndDrains(t *testing.T) {
-	const orderCount = 100 * overloadBatchSize
+	// The ledger accepts a third of the orders, plus up to 26,000 that are pending when the last one arrives, and as many whose
+	// responses the client has yet to read. A whole window of blocks can commit at once, so the run must be several times that.
+	const orderCount = 160 * overloadBatchSize
 	authority, network := startDevnet(t, "--ledgers", "2")
 	heavyUser, holder := newProfile(t), authority.newOwner()
 	enrollClient(authority, heavyUser, "--name", "heavy")
