@@ -12,3 +12,73 @@ One 32-core machine runs out of CPU time and disk far below 300,000 transfers/s,
 
 A transfer costs the replicas about 300 µs and a load generator about 80, besides 15 cores of fixed cost. So 300,000/s need about 130 busy cores. At 60% utilization
 that is 24 replica machines and 5 load machines of 8 cores. The first question needs half of that rate: 16 and 3 machines.
+
+## Method
+
+Every machine is virtual, with 8 cores and 32 GiB, on shared hosts. Traffic passes through tunnels that use the same cores, with a round trip of 2 ms. All processes ran as an
+unprivileged user. The busiest one to four ledgers had four machines each, and the others were spread over groups of four by their share of the load. First leaders rotate within a
+group, and none was chosen by hand. No machine was replaced. Each run is a new network with a new seed, and each load generator checked every answer and read its final state back.
+Latencies are over all generators.
+
+**The machines differ by more than most of our changes.** Each cluster below is a new set, so only runs on one cluster compare.
+
+## Before the window and the partitions
+
+Cluster A had 16 replica machines and 3 load machines, without IFMA.
+
+| Offered/s | Receipts | Saved/s | p50; p99, ms |
+|---|---|---|---|
+| 90,000 for 30 s | 12 million | all | 283 to 426; 721 to 1,040, by generator |
+| 165,000 for 25 s | 15 million | 107,000 | 1,671; 16,122 |
+
+At 107,000/s the busiest leader used 1.95 cores and made 8 full blocks a second. Its execute stage took 0.67 of each second and its loop 0.25, and they took turns. Signatures took 0.43 cores,
+the archive with its index 0.29, and the tunnel 0.5. That extrapolated to 7 of 8 cores at 300,000/s.
+
+## With them
+
+Cluster B had IFMA. It grew from 28 and 5 machines to 40 and 6.
+
+| Commit | Machines | Offered/s | Result |
+|---|---|---|---|
+| `e608ea82` | 28 + 5 | 200,000 rising to 350,000 in 40 s | It saved at most 246,000/s, and p99 was 1,442 ms already at 200,000. |
+| `4b29a69b` | 40 + 6 | 300,000 for 30 s | p50 319 ms, p99 762 |
+| `4b29a69b` | 40 + 6 | 300,000 for 600 s | p50 340 ms, **p99 1,163**, and a schedule lag that grew to 35 s in the last minute |
+
+We had sized the first cluster by CPU time, and that was wrong. The third ledger shared its machines with six others, and the host took about 3 cores from two of those machines.
+It made 5 blocks a second while the busiest ledger had half of its cores free. A ledger needs three of its four replicas, so two slow machines in any group set the p99 of the network.
+More machines make that less harmful, because each then has slack.
+
+In the long run, the busiest leader's CPU use rose from 4.6 to 5.3 cores, and its blocks fell from 26 to 18 a second. Each checkpoint had moved the hot set's tombstones to cold
+files, from which they were read back. The retention size of 1 GiB was also about the size of the log, so the archive's encoder read every block again from disk. Both were changed:
+see [partitions](partitions.md).
+
+### Faults in quick succession
+
+At 220,000/s, the busiest leader was cut off for 10 s at second 15, the next one paused at second 40, and the next one killed at second 70. No operation failed.
+
+| Fault | Worst second's p99, ms | Seconds until p99 is below 1 s |
+|---|---|---|
+| Cut off | 1,441 | 3 |
+| Paused | 6,750 | 20 |
+| Killed | 5,111 | 14 |
+
+The last two were double faults. The replica that had returned 15 or 20 s earlier was still over 100 blocks behind, since it caught up at 36 blocks a second while the others made 22.
+The ledger needed it for its quorum, and went through three views in 3 s, one with that replica as the leader. Catch-up now fetches from both followers, and a lagging leader is skipped.
+
+### Four sites
+
+Cluster C had 8 replica machines and one load machine, with round trips of 10, 20 and 30 ms from each site to the others. At `933543cf`, with 6 million receipts at 30,000/s, a normal
+second had p99 520 ms. Eleven of the first 35 seconds were above 600 ms, with up to 2,293. When the busiest leader's site was cut off, the worst second had 1,949 ms, and p99 was near 620 after 3 s.
+The site's return caused 2,686 ms. A block took 63 ms against a limit of 40, because partial checks waited for the farthest replica and timed out.
+
+### A slow set of machines
+
+Cluster D had 44 replica machines and 8 load machines, with IFMA. About ten of them lost 2 to 4.7 cores to the host at any time, even while they used little more than one.
+
+| Commit | Offered/s | Result |
+|---|---|---|
+| `9e838dcb` | 250,000 rising to 500,000, 30 million receipts | p99 above 1 s from the start. The busiest ledger carried about 250,000/s with its execute stage 90% busy, at 4.8 cores. We interrupted the run. |
+| `9e838dcb` | 300,000 for 25 s | The set-up took twice as long as on B, and our timeout ended the run without a report. |
+| `4b29a69b` | 300,000 for 25 s | The same, and it did not keep up with the load. |
+
+The last row is the binary that had p99 762 ms on B, so the machines were the cause. We gave this cluster back without a long run.
