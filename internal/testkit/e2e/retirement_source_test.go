@@ -1,10 +1,13 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 )
 
 // startSourceNetwork returns a receipt of alice that ledger 0 has issued and ledger 1 holds. Its ledgers accept fast orders.
@@ -56,4 +59,33 @@ func TestUndoneFastOrderIsRefused(t *testing.T) {
 	requireContains(t, user.runCommand("holdings", "--owner", "alice"), "copper")
 	user.runForOutcome(3, "order", "status", sale.OrderID.String())
 	user.runForOutcome(3, "order", "status", sale.OrderID.String(), "--fast")
+}
+
+// retireDuringSplitByIssuer retires the controller after only one of two issuers has registered the split. It returns the result of 'order status'.
+func retireDuringSplitByIssuer(t *testing.T) commandResult {
+	user, cluster, id := startSourceNetwork(t)
+	merge := user.runForOutcome(0, "merge", id, user.issueCopper("2", "alice"), "--to-ledger", "1")
+	_, err := cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Partition, Target: "1", Peers: "2"})
+	requireNoError(t, err)
+	split := user.runForOutcome(0, "split", merge.Receipts[0].ID.String(), "--by-issuer")
+	user.runCommand("transfer", split.Receipts[0].ID.String(), "--to-ledger", "0")
+	destroyAndRetireSource(user, cluster)
+	if holdings := user.runCommand("holdings", "--owner", "alice"); strings.Count(holdings, "ACTIVE") != 2 {
+		t.Errorf("holdings are %q, expected one receipt of each issuer", holdings)
+	}
+	return user.tryCommand("order", "status", split.OrderID.String())
+}
+
+func TestSplitByIssuerDuringARetirementAccusesNoLedger(t *testing.T) {
+	t.Parallel()
+	requireContains(t, retireDuringSplitByIssuer(t).stderr, client.ErrLedgerRetired.Error())
+}
+
+func TestSplitByIssuerDuringARetirementHasAnOutcome(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "exit code is 1, expected an outcome", func(t *testing.T) {
+		if result := retireDuringSplitByIssuer(t); result.exitCode != 0 && result.exitCode != 3 {
+			t.Errorf("exit code is %d, expected an outcome: %s", result.exitCode, result.stderr)
+		}
+	})
 }
