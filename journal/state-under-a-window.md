@@ -32,8 +32,16 @@ The table has the idle time between two executions in ms, and the blocks in 6 s;
 | One savepoint: each execution waits for the last commit | 26.8; 28.2; 25.4 | 28.1; 28.2; 25.2 | 28.9; 30.0; 25.8 | 50; 51; 54 |
 | Lookups on the loop | 0.5; 0.4; 0.4 | 3.2; 1.9; 2.0 | 2.3; 2.1; 2.1 | 67; 68; 69 |
 
-The savepoints remove a round trip and a sync per block. The means include the wait at a checkpoint. The thread of the lookups makes no difference at this load, and the final code had the
-higher p99 in all three rounds (1,081; 901; 745 ms against 680; 647; 655), for a reason that we did not find. A first attempt kept the pacer, which lengthened the interval to 250 ms and hid every gap.
+The savepoints remove a round trip and a sync per block. The means include the wait at a checkpoint. The thread of the lookups makes no difference to the gap at this load.
+A first attempt kept the pacer, which lengthened the interval to 250 ms and hid every gap.
+
+These runs also showed that **lookups on the stage cost a whole block of latency.** The end of an execution opens the leader's window, and it proposed before the results of the lookups had returned.
+It now waits for them. All other figures here precede that change. p99 in ms, in the same model:
+
+| | Lookups on the stage | On the loop |
+|---|---|---|
+| Proposing at once | 1,081; 901; 745; 770; 737; 745; 754 | 680; 647; 655; 655; 664; 672; 655 |
+| Waiting for the lookups | 672; 672; 713 | 770; 680; 664 |
 
 **With the real stage,** at 25,000 transfers/s, the runs were too noisy to rank most variants. The host slowed by a third in the last round. p99 in ms during the fault:
 

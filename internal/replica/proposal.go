@@ -49,6 +49,9 @@ func (r *Replica) maybePropose() clock.Instant {
 	if r.loop.Now() < proposalTime {
 		return proposalTime
 	}
+	if r.loop.HasStartedReads() {
+		return next // The end of an execution opens the window. The requests that waited for it would otherwise miss this block too.
+	}
 	// A late block leaves the newest requests for the time when the followers check it.
 	isLate := r.committedAt >= proposalTime
 	if !isLate || r.pool.QueuedCount() < execution.ParallelChunkSize {

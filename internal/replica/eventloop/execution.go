@@ -58,6 +58,9 @@ func (l *Loop) ReadTables(read, done func()) {
 	done()
 }
 
+// HasStartedReads reports whether the execute stage has reads whose done is about to be called, as an event.
+func (l *Loop) HasStartedReads() bool { return len(l.execution.startedReads) > 0 }
+
 // FinishReads calls the done of each read that preceded a finished execution. It must precede each commit.
 func (l *Loop) FinishReads() {
 	if !l.IsExecuting() {

@@ -59,6 +59,9 @@ func TestReadsRunBetweenTwoExecutions(t *testing.T) {
 	readTables("4")
 	loop.FinishReads()
 	recorder.expectEvents(t)
+	if !loop.HasStartedReads() {
+		t.Error("HasStartedReads is false before the done of the started reads, expected true")
+	}
 	second.Wait()
 	loop.FinishReads()
 	recorder.expectEvents(t, "read 2", "read 3", "second", "done 2", "done 3")
