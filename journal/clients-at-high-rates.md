@@ -36,7 +36,7 @@ Reads went to replicas 0 to 2, so to the leader, and all watches went to one fol
 
 A stale follower answers first, so the entries on which all agree resolve without the last replica. That hid it at first: two replicas seemed to be at fault. One that is outvoted now counts before one that is late.
 
-A session now also sends once it has 128 entries, instead of lingering for up to 100 ms.
+A session now also sends once it has 128 entries, instead of lingering for up to 100 ms. The effect of these changes on the read p99 at the peak was not measured alone.
 
 ## Retries of shed orders
 
@@ -60,7 +60,7 @@ once, and printed the limiter's counts every 10 s. The host withheld 3 cores on 
 | Peak load: transfers/s; p99 | 9,431; 72 s | 15,609; 34 s |
 | Orders finished per second, in the 40 s after the scheduled faults | 8,200 to 11,900 | 22,300 to 24,100 |
 | Their mean latency from admission, ms | 603 to 956 | 586 to 901 |
-| Full windows met per second in that time | 37,000 to 50,000 | At most 200 |
+| Full windows met per second in that time | 37,000 to 50,000 | Under 300 |
 
 With one queue the limiter stayed at its lowest limit long after the faults, on all busy ledgers at once, and the retries themselves kept it there. Their count measures how long
 the queue was not empty. The release has the same queue. It released an order's permit at the settlement, while version 4 holds it until the registration, so its latency is nearer to that limit of 0.66 s.
