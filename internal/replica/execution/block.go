@@ -79,7 +79,7 @@ func (e *Engine) ExecuteBlock(block *consensus.Block, inputs *Inputs) proof.Head
 	if parent.Header.Height > 0 {
 		header.Parent = parent.Header.Hash()
 	}
-	events := &blockdata.Events{Encoded: make([]byte, 0, len(block.Payload)/2)}
+	events := &blockdata.Events{Encoded: make([]byte, 0, len(block.Payload)*max(e.eventBytesPercent, 50)/100)}
 	e.executed = &Result{
 		Inputs: inputs, Events: events, channels: e.channels, indexKeys: make([]uint64, 0, len(block.Payload)/64),
 	}
@@ -105,6 +105,7 @@ func (e *Engine) ExecuteBlock(block *consensus.Block, inputs *Inputs) proof.Head
 	e.runBlockTasks(block.Payload, append([]func(){func() { err = events.BuildTreeInParallel(e.loop.RunParallel) }}, e.channels.ListHashingTasks()...)...)
 	e.loop.Halt(err)
 	header.EventsRoot, header.ChannelsRoot = events.Root(), e.channels.FinishBlock()
+	e.eventBytesPercent = min(110*len(events.Encoded)/max(len(block.Payload), 1), 100)
 	e.addLogBytes(blockOverheadBytes + len(block.Payload) + len(events.Encoded))
 	header.WritesDigest, err = e.tables.WriteDigest()
 	e.loop.Halt(err)

@@ -65,6 +65,8 @@ type Engine struct {
 	committed        proof.CertifiedHeader
 	committedSummary *Summary
 	needsUpgrade     atomic.Bool
+	// eventBytesPercent predicts the size of the next block's events from that of its payload, so that their buffer rarely grows.
+	eventBytesPercent int
 }
 
 // New returns an Engine with the state at genesis.

@@ -19,8 +19,8 @@ import (
 
 var benchmarkRoundCount = flag.Int("rounds", 180, "measured blocks of BenchmarkPartitions")
 
-// benchmarkThreadCounts take turns of blocksPerTurn. 0 is one thread without partitions.
-var benchmarkThreadCounts = []int{0, 8, 6, 4, 2, 1}
+// benchmarkThreadCounts take turns of blocksPerTurn. 0 is one thread without partitions. They ascend, because a kernel can take long to spread threads.
+var benchmarkThreadCounts = []int{0, 1, 2, 4, 6, 8}
 
 const blocksPerTurn = 12
 

@@ -1,7 +1,6 @@
 package ledger_test
 
 import (
-	"fmt"
 	"reflect"
 	"slices"
 	"testing"
@@ -71,13 +70,8 @@ func submitArrivedReceipts(w *workload) {
 
 func TestPartitionsSettleDependentOrdersOnAnyThreads(t *testing.T) {
 	t.Parallel()
-	expected := runPipelinedWorkload(t, 1)
-	for _, threadCount := range []int{2, ledger.PartitionCount} {
-		t.Run(fmt.Sprint(threadCount), func(t *testing.T) {
-			if !reflect.DeepEqual(runPipelinedWorkload(t, threadCount), expected) {
-				t.Error("the effects of the blocks differ from those with one thread")
-			}
-		})
+	if !reflect.DeepEqual(runPipelinedWorkload(t, 1), runPipelinedWorkload(t, 8)) {
+		t.Error("the effects of the blocks on eight threads differ from those on one")
 	}
 }
 

@@ -28,13 +28,17 @@ func (s slotSet) appendSlots(slots []int) []int {
 // getPageWordBits returns the log2 of a page's words in s.changed. Each page has at least one.
 func (s *slab) getPageWordBits() uint8 { return max(s.pageBits, wordBits) - wordBits }
 
+func (s *slab) getChangeWordIndex(index uint32) int {
+	return int(index>>s.pageBits)<<s.getPageWordBits() + int(index&(1<<s.pageBits-1))>>wordBits
+}
+
 // locateChange returns the word of s.changed that has the slot at index, and its bit.
 func (s *slab) locateChange(index uint32) (word *uint64, mask uint64) {
 	pageIndex, offset := int(index>>s.pageBits), int(index&(1<<s.pageBits-1))
 	if wordCount := (pageIndex + 1) << s.getPageWordBits(); wordCount > len(s.changed) {
 		s.changed = append(s.changed, make(slotSet, wordCount-len(s.changed))...)
 	}
-	return &s.changed[pageIndex<<s.getPageWordBits()+offset>>wordBits], 1 << (offset & (1<<wordBits - 1))
+	return &s.changed[s.getChangeWordIndex(index)], 1 << (offset & (1<<wordBits - 1))
 }
 
 func (s *slab) markChanged(index uint32) (wasChanged bool) {

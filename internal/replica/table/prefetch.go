@@ -114,6 +114,9 @@ func (t *Table) prefetchSlots() {
 
 func (s *slab) prefetchSlot(index uint32) {
 	PrefetchBytes(s.getSlot(index))
+	if wordIndex := s.getChangeWordIndex(index); wordIndex < len(s.changed) {
+		PrefetchValue(&s.changed[wordIndex])
+	}
 	if capture := s.getPage(index).captures; capture != nil {
 		PrefetchValue(capture)
 	}
