@@ -160,7 +160,7 @@ func decodeResponse(content []byte, recorded *call) error {
 	}
 	recorded.Unavailable, recorded.IsPruned = decoded.Unavailable, !decoded.Pruned.IsEmpty()
 	recorded.Balances, recorded.Incidents, recorded.IsTaintUnverified = decoded.Balances, decoded.Incidents, decoded.IsTaintUnverified
-	recorded.IsLongList = recorded.Kind == callExposure && recorded.Interface == viaGateway && decoded.ReceiptCount == nil
+	recorded.IsReadInParts = recorded.Kind == callExposure && recorded.Interface == viaGateway && decoded.ReceiptCount == nil
 	recorded.nextCursor, recorded.HasMore = decoded.NextCursor, decoded.HasMore
 	return nil
 }
