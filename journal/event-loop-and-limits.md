@@ -54,7 +54,13 @@ These were found by calculation, and no run shows a failure with the old values.
 | Heap headroom | The live heap | | Up to 256 MiB more, for a collection every 4 s |
 
 A replica with `shared_machine` keeps the first two and its heap policy. At first it also got the larger cache of events. 40 ledgers on 32 cores with 20 million receipts, at 55,000/s offered,
-then peaked at 44.1, 47.2 and 45.2 GiB, against 35.7, 35.8 and 37.2 before the window, the partitions and these changes. Its cache is now 8 MiB.
+then peaked at 44.1, 47.2 and 45.2 GiB, against 35.7, 35.8 and 37.2 before the window, the partitions and these changes. Its cache is now 8 MiB, which changed little: 45.4, 45.1 and 43.9 GiB.
+Those three runs were overloaded, at 39,000 to 41,000/s; the first three made 31,000, 48,000 and 55,000/s, with falling steal time. **Most of the 8 GiB is unexplained.** Coarse heap profiles
+of 8 ledgers suggest buffers that grow with the larger blocks: received frames, the archive encoder's streams, and the partitions' write buffers.
+
+At 200 transfers/s on 40 ledgers, before and after all those changes and a shorter block interval, the replicas used 5.9, 6.1 and 5.9 cores against 5.9, 6.5 and 6.3.
+The p50 was 29, 33 and 30 ms against 23, 28 and 26, and the p99 156, 152 and 147 against 133, 162 and 147. The reads' p99 was 25, 24 and 27 ms against 31, 36 and 28.
+Right after a set-up of 20 million receipts, an earlier commit had a worse p99: 258, 295 and 256 ms against 182, 244 and 170.
 
 These suffice at 500,000/s: gRPC's windows (4 MiB and 16 MiB, at least 130 MB/s at 30 ms), a channel's window (8 MiB against about 3 MB in flight), the query budget
 (reads take 5% of a core), and the grouped decisions (8 million against 4). Backpressure starts at an outbox of 2 MiB, which the busiest pair may reach, but only limits senders whose
