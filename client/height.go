@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
@@ -13,7 +14,7 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// quorumHeightTimeout is how long getHeight waits for three replicas.
+// quorumHeightTimeout is how long getHeight waits for three replicas before it also tries a certified read.
 const quorumHeightTimeout = time.Second
 
 // getHeight returns a committed height that covers every block certified before
@@ -24,9 +25,17 @@ func (c *Client) getHeight(ctx context.Context, ledger label.LedgerID) (uint64, 
 	defer cancel()
 	ctx, cancelCall := c.newLedgerContext(ctx, ledger)
 	defer cancelCall()
+	readCertified := sync.OnceValue(func() Outcome {
+		outcome, _ := c.Submit(ctx, c.newReadRequest(ledger, make([]receipt.ID, 1)))
+		if outcome.Status == Saved {
+			cancelCall()
+		}
+		return outcome
+	})
+	defer time.AfterFunc(quorumHeightTimeout, func() { readCertified() }).Stop()
 	height, err := c.getQuorumHeight(ctx, ledger)
 	if err != nil && !isPermanent(err) {
-		if outcome, _ := c.Submit(ctx, c.newReadRequest(ledger, make([]receipt.ID, 1))); outcome.Status == Saved {
+		if outcome := readCertified(); outcome.Status == Saved {
 			return outcome.Proof().Certified.Header.Height, nil
 		}
 	}
@@ -37,8 +46,6 @@ func (c *Client) getHeight(ctx context.Context, ledger label.LedgerID) (uint64, 
 // block certified before the call exceeds: f+1 replicas have reached it, and it is
 // at least the first answers of a quorum, which includes an honest voter of each block.
 func (c *Client) getQuorumHeight(ctx context.Context, ledger label.LedgerID) (height uint64, err error) {
-	ctx, cancel := context.WithTimeout(ctx, quorumHeightTimeout)
-	defer cancel()
 	firstHeights, lastHeights := map[uint8]uint64{}, map[uint8]uint64{}
 	err = c.collectAnswers(ctx, ledger, api.QueryHeight, nil, proof.QuorumSize, nextReplicaDelay, func(replicaIndex uint8, answer []byte) error {
 		var claimedHeight uint64

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
@@ -173,5 +174,28 @@ func TestPlantedCopyDoesNotHideHolding(t *testing.T) {
 	requireNoError(t, err)
 	if len(views) != 2 || views[1].State.Controller != sourceLedger {
 		t.Fatalf("holdings have %d receipts, expected the copy and then the receipt at ledger %d", len(views), sourceLedger)
+	}
+}
+
+// No replica answers the certified read that getHeight also tries.
+func TestHoldingsUseHeightsThatArriveLate(t *testing.T) {
+	t.Parallel()
+	network, owned := startFakeNetwork(t), receipt.ID{1}
+	answerTime := time.Now().Add(2 * quorumHeightTimeout)
+	network.setScript(fakeScript{
+		query: func(_ proof.ReplicaID, query *api.Query) []byte {
+			if query.Kind == api.QueryHeight {
+				time.Sleep(time.Until(answerTime))
+				return encodeQuery(1)
+			}
+			return encodeQuery(api.HoldingsResult{ReceiptIDs: owned[:], IsLastRange: true})
+		},
+		read: func(replica proof.ReplicaID, id receipt.ID) *message.ReceiptView {
+			return network.newView(id, 0, replica.Ledger)
+		},
+	})
+	views, unavailable, err := network.client.ListHoldings(newContext(t, hangTimeout), Owner{PublicKey: network.owner.PublicKey()}, label.NewSet(sourceLedger))
+	if err != nil || len(views) != 1 || !unavailable.IsEmpty() {
+		t.Fatalf("holdings have %d receipts, unavailable ledgers %v and error %v, expected 1 receipt", len(views), unavailable, err)
 	}
 }

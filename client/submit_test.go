@@ -193,6 +193,7 @@ func TestExpiryFromPrunedArchive(t *testing.T) {
 func TestRejectionByOneOfSeveralSourcesIsNotFinal(t *testing.T) {
 	t.Parallel()
 	network := startFakeNetwork(t)
+	network.connectToLedgers(t)
 	states := []receipt.State{network.newView(receipt.ID{1}, 0, sourceLedger).State, network.newView(receipt.ID{2}, 1, thirdLedger).State}
 	request, err := network.client.BuildMerge(states, destinationLedger, states[0].Owner, Options{})
 	requireNoError(t, err)
