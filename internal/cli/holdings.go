@@ -31,6 +31,7 @@ func newHoldingsCommand(env *environment) *cobra.Command {
 	ownerName := command.Flags().String("owner", "", "owner, by address or by the name of a key or contact")
 	addLedgerNameFlag(command, &ledger, "ledger", "ledger to list (default: all; an operator's own if the profile lacks the owner's key)")
 	holderName := command.Flags().String("holder", "", "instead of an owner's receipts, list those that are locked to this holder")
+	isSnapshot := command.Flags().Bool("snapshot", false, "read a long list at once, in more memory, so that a merge or split meanwhile is counted exactly once")
 	command.MarkFlagsOneRequired("owner", "holder")
 	command.MarkFlagsMutuallyExclusive("owner", "holder")
 	return env.setSessionAction(command, defaultListTimeout, func(ctx context.Context, s *session, _ []string) error {
@@ -45,6 +46,9 @@ func newHoldingsCommand(env *environment) *cobra.Command {
 		}
 		timeout, _ := command.Flags().GetDuration("timeout") // setSessionAction has added it.
 		parts := &holdingsReader{client: s.client, owner: owner, ledgers: ledgers, timeout: timeout}
+		if !*isSnapshot {
+			parts.maxPartSize = maxHoldingsPartSize
+		}
 		output := bufio.NewWriter(env.stdout)
 		// The reader of the output may be slow, so each part has its own timeout.
 		if views := parts.readParts(command.Root().Context()); env.jsonOutput {
@@ -59,6 +63,9 @@ func newHoldingsCommand(env *environment) *cobra.Command {
 		if retired := s.client.Keyring().RetiredLedgers(); !retired.IsEmpty() {
 			fmt.Fprintln(env.stderr, display.DescribeRetiredHoldings(s.client.Manifest(), retired))
 		}
+		if parts.partCount > 1 {
+			fmt.Fprintf(env.stderr, "This list was read in %d parts, so it can count a merge or split meanwhile twice or not at all. For exact totals, use --snapshot.\n", parts.partCount)
+		}
 		if parts.taintErr != nil {
 			env.printProgress("Warning: %v", parts.taintErr)
 		} else if parts.isTaintUnverified {
@@ -71,13 +78,16 @@ func newHoldingsCommand(env *environment) *cobra.Command {
 // maxHoldingsPartSize bounds the memory of a listing to about 300 MB.
 const maxHoldingsPartSize = 1 << 17
 
-// holdingsReader reads holdings in parts. Its last three fields cover the parts so far.
+// holdingsReader reads holdings in parts. Its last four fields cover the parts so far.
 type holdingsReader struct {
 	client  *client.Client
 	owner   client.Owner
 	ledgers label.Set
 	timeout time.Duration
+	// maxPartSize is 0 for one part.
+	maxPartSize int
 
+	partCount         int
 	unavailable       label.Set
 	isTaintUnverified bool
 	taintErr          error
@@ -98,6 +108,7 @@ func (r *holdingsReader) readParts(ctx context.Context) iter.Seq2[[]*message.Rec
 				r.taintErr, err = err, nil
 			}
 			r.isTaintUnverified = r.isTaintUnverified || r.taintErr != nil || display.HasUnverifiedTaint(part.Receipts)
+			r.partCount++
 			r.unavailable = part.Cursor.Unavailable
 			if !yield(part.Receipts, err) {
 				return
@@ -110,7 +121,7 @@ func (r *holdingsReader) startPart(ctx context.Context, cursor api.ListCursor) (
 	waitForPart = sync.OnceValues(func() (client.HoldingsPart, error) {
 		ctx, cancel := context.WithTimeout(ctx, r.timeout)
 		defer cancel()
-		return r.client.ListHoldingsPart(ctx, r.owner, r.ledgers, cursor, maxHoldingsPartSize)
+		return r.client.ListHoldingsPart(ctx, r.owner, r.ledgers, cursor, r.maxPartSize)
 	})
 	go func() { _, _ = waitForPart() }() // The caller gets the same results.
 	return waitForPart
@@ -118,6 +129,9 @@ func (r *holdingsReader) startPart(ctx context.Context, cursor api.ListCursor) (
 
 func (r *holdingsReader) completeFields(fields map[string]any) map[string]any {
 	fields["unavailable_ledgers"] = r.unavailable
+	if r.partCount > 1 {
+		fields["part_count"] = r.partCount
+	}
 	if retired := r.client.Keyring().RetiredLedgers(); !retired.IsEmpty() {
 		fields["retired_ledgers"] = retired
 	}

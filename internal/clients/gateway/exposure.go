@@ -10,19 +10,9 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-type exposureTotals struct {
-	sums         incident.ExposureTotals
-	receiptCount int
-}
-
-func (t *exposureTotals) addReceipts(receipts []incident.ExposedReceipt) {
-	t.sums.AddReceipts(receipts)
-	t.receiptCount += len(receipts)
-}
-
-func (t *exposureTotals) getFields() map[string]any {
-	byKind, byOwner := t.sums.ListTotals()
-	return map[string]any{"receipt_count": t.receiptCount, "totals_by_kind": byKind, "totals_by_owner": byOwner}
+func sumExposure(receipts []incident.ExposedReceipt) map[string]any {
+	byKind, byOwner := incident.SumExposure(receipts)
+	return map[string]any{"receipt_count": len(receipts), "totals_by_kind": byKind, "totals_by_owner": byOwner}
 }
 
 func (g *gateway) getExposure(request *http.Request) (any, error) {
@@ -36,8 +26,8 @@ func (g *gateway) getExposure(request *http.Request) (any, error) {
 	}
 	pager := receiptPager[incident.ExposedReceipt]{
 		listRequest: list, gateway: g,
-		newTotals: func() receiptTotals[incident.ExposedReceipt] { return new(exposureTotals) },
-		getID:     func(exposed incident.ExposedReceipt) receipt.ID { return exposed.ID },
+		sumItems: sumExposure,
+		getID:    func(exposed incident.ExposedReceipt) receipt.ID { return exposed.ID },
 		locate: func(exposed incident.ExposedReceipt) copyLocation {
 			return copyLocation{exposed.Controller, exposed.Variant}
 		},

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/label"
 )
 
@@ -28,8 +30,11 @@ type listCursor struct {
 	Query    string         `json:"query,omitzero"`
 	Part     api.ListCursor `json:"part,omitzero"`
 	// After is the last receipt of the earlier pages, if that is in Part.
-	After *receiptKey `json:"after,omitzero"`
-	// SuspectHash identifies the receipts that are listed first. It is 0 if there are none.
+	After *receiptPosition `json:"after,omitzero"`
+	// IsSuspectPass is set while only suspect receipts are listed, and HasSuspects once there was one.
+	IsSuspectPass bool `json:"suspect_pass,omitzero"`
+	HasSuspects   bool `json:"has_suspects,omitzero"`
+	// SuspectHash is the sum of the hashes of the suspect receipts in the first pass, less those in the second.
 	SuspectHash uint64 `json:"suspects,omitzero"`
 	// EventCount counts the events of the earlier pages of a history, and EventHash identifies the last.
 	EventCount int    `json:"events,omitzero"`
@@ -61,6 +66,11 @@ func parseListRequest(request *http.Request) (*listRequest, error) {
 	kept, err := url.ParseQuery(list.cursor.Query)
 	if window := list.cursor.Part.Window; err != nil || list.cursor.PathHash != pathHash || window.End != 0 && window.End <= window.Start {
 		return nil, fmt.Errorf("%w: the cursor is of another list", errCursorExpired)
+	}
+	for _, name := range listParameters {
+		if value := query.Get(name); value != "" && value != cmp.Or(kept.Get(name), "false") {
+			return nil, wallet.NewInputError("%s is %.64q, expected %.64q as for the first page", name, value, kept.Get(name))
+		}
 	}
 	copyListParameters(query, kept)
 	list.Request = request.Clone(request.Context())

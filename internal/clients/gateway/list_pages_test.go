@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,13 +10,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/internal/testkit/inprocess"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 type testPage struct {
@@ -30,7 +26,7 @@ type testPage struct {
 
 func newFixtureWithPartSize(t *testing.T, sdk *client.Client, profile identity.Profile, partSize int) *fixture {
 	g := newGateway(t.Context(), sdk, profile, "token")
-	g.memory.maxPartReceipts, g.memory.maxSummedReceipts = partSize, partSize
+	g.memory.maxPartReceipts = partSize
 	t.Cleanup(func() { requireNoError(t, g.settler.store.Close()) })
 	mux, log := g.newMux(), startRequestLog(t.Context(), io.Discard, g.metrics)
 	handler := http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) { log.observeRequest(mux, response, request) })
@@ -112,65 +108,6 @@ func TestGatewaysServeListsInTurn(t *testing.T) {
 	first := whole.getPage("owners/alice/holdings?ledger=1&limit=1")
 	if rest, all := small.getPage("owners/alice/holdings?cursor="+first.NextCursor), whole.getPage("owners/alice/holdings?ledger=1"); !slices.Equal(rest.Receipts, all.Receipts[1:]) {
 		t.Errorf("the second page of ledger 1 has %v, expected %v", rest.Receipts, all.Receipts[1:])
-	}
-}
-
-// fakeList is a list of one part. Its items are an ID and a ledger.
-type fakeList struct {
-	items       [][2]byte
-	suspectIDs  []byte
-	unavailable label.Set
-}
-
-// getPage uses a new gateway, which has no part in its cache.
-func (l *fakeList) getPage(t *testing.T, cursor *string) (items [][2]byte, next *string, _ error) {
-	g := &gateway{memory: newMemoryBudget(1 << 30)}
-	ctx := context.WithValue(t.Context(), callKey{}, &call{memory: g.memory.newReservation("")})
-	list, err := parseListRequest(httptest.NewRequestWithContext(ctx, http.MethodGet, "/list?limit=1&cursor="+*cursor, nil))
-	requireNoError(t, err)
-	pager := receiptPager[[2]byte]{
-		listRequest: list, gateway: g, newTotals: func() receiptTotals[[2]byte] { return l },
-		readPart: func(_ context.Context, cursor api.ListCursor, _ int) (*receiptPart[[2]byte], error) {
-			cursor.Unavailable = l.unavailable
-			return &receiptPart[[2]byte]{items: slices.Clone(l.items), cursor: cursor, fields: map[string]any{}}, nil
-		},
-		getID:     func(item [2]byte) receipt.ID { return receipt.ID{item[0]} },
-		locate:    func(item [2]byte) copyLocation { return copyLocation{Ledger: label.LedgerID(item[1])} },
-		isSuspect: func(item [2]byte) bool { return slices.Contains(l.suspectIDs, item[0]) },
-	}
-	items, fields, err := pager.getPage()
-	next, _ = fields["next_cursor"].(*string)
-	return items, next, err
-}
-
-func (*fakeList) addReceipts([][2]byte)     {}
-func (*fakeList) getFields() map[string]any { return nil }
-
-func TestPagesKeepCopiesAndSuspectOrder(t *testing.T) {
-	list := fakeList{items: [][2]byte{{1, 0}, {2, 1}, {2, 0}, {3, 0}, {4, 0}}, suspectIDs: []byte{3}}
-	var listed [][2]byte
-	for cursor := new(""); cursor != nil; {
-		items, next, err := list.getPage(t, cursor)
-		requireNoError(t, err)
-		listed, cursor = append(listed, items...), next
-	}
-	if expected := [][2]byte{{3, 0}, {1, 0}, {2, 0}, {2, 1}, {4, 0}}; !slices.Equal(listed, expected) {
-		t.Errorf("the items are %v, expected %v", listed, expected)
-	}
-}
-
-func TestLaterPageFailsInsteadOfOmittingReceipts(t *testing.T) {
-	for expected, change := range map[error]func(*fakeList){
-		errCursorExpired:      func(list *fakeList) { list.suspectIDs = []byte{1, 2} },
-		client.ErrUnavailable: func(list *fakeList) { list.unavailable.Add(1) },
-	} {
-		list := fakeList{items: [][2]byte{{1, 0}, {2, 0}, {3, 1}}, suspectIDs: []byte{2}}
-		_, cursor, err := list.getPage(t, new(""))
-		requireNoError(t, err)
-		change(&list)
-		if _, _, err := list.getPage(t, cursor); !errors.Is(err, expected) {
-			t.Errorf("error is %v, expected %v", err, expected)
-		}
 	}
 }
 

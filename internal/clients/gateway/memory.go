@@ -26,6 +26,8 @@ const (
 	requestMemoryDivisor = 3
 	// The listCache, all bodies, and the running trades of one file each get at most this fraction of the memory.
 	bufferMemoryDivisor = 16
+	// The listing for a list's totals gets at most this fraction.
+	totalsMemoryDivisor = 4
 )
 
 // memoryBudget divides the memory of a gateway.
@@ -33,14 +35,14 @@ type memoryBudget struct {
 	requests *sharedLimit
 	// bufferBytes is 1/bufferMemoryDivisor of the memory.
 	bufferBytes int64
-	// maxPartReceipts bounds a part that is read for a page, and maxSummedReceipts one for totals.
+	// maxPartReceipts bounds a part that is read for a page, and maxSummedReceipts a list with totals.
 	maxPartReceipts, maxSummedReceipts int
 }
 
 func newMemoryBudget(totalBytes int64) memoryBudget {
 	bufferBytes := totalBytes / bufferMemoryDivisor
-	bufferedReceipts := int(bufferBytes / listedReceiptBytes)
-	return memoryBudget{newSharedLimit(totalBytes / requestMemoryDivisor), bufferBytes, min(bufferedReceipts, maxPartReceipts), bufferedReceipts}
+	partReceipts, summedReceipts := min(bufferBytes/listedReceiptBytes, maxPartReceipts), totalBytes/totalsMemoryDivisor/listedReceiptBytes
+	return memoryBudget{newSharedLimit(totalBytes / requestMemoryDivisor), bufferBytes, int(partReceipts), int(summedReceipts)}
 }
 
 // newSlots keeps one kind of waiting request from reserving all the memory.

@@ -358,7 +358,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/Owner"}
         - {$ref: "#/components/parameters/AsHolder"}
-        - {name: suspect_first, in: query, description: "List tainted and disputed receipts first, unless the list is long.", schema: {type: boolean, default: false}}
+        - {name: suspect_first, in: query, description: "List tainted and disputed receipts first. The search reads all of a long list, and can return empty pages.", schema: {type: boolean, default: false}}
         - {$ref: "#/components/parameters/Totals"}
         - {$ref: "#/components/parameters/Ledger"}
         - {$ref: "#/components/parameters/Limit"}
@@ -496,7 +496,7 @@ components:
     Totals:
       name: totals
       in: query
-      description: Read all of a long list for its count and totals. A list of over 65,536 receipts is long, or a shorter one if the gateway has under 1 GiB of memory.
+      description: Read all of a long list for its count and totals, or fail if it exceeds the gateway's memory. A list of over 65,536 receipts is long, or a shorter one if the gateway has under 1 GiB of memory.
       schema: {type: boolean, default: false}
     Ledger: {name: ledger, in: query, description: Ask only this ledger., schema: {type: string}}
     LedgerInPath: {name: ledger, in: path, required: true, description: A ledger number or operator name., schema: {type: string}}
@@ -929,7 +929,6 @@ components:
       properties:
         receipt_count: {type: integer, description: "The count of all pages. A long list has it and the totals only with the parameter totals."}
         totals_by_kind: {type: array, description: The totals of all pages., items: {$ref: "#/components/schemas/KindTotal"}}
-        first_suspect_receipts: {type: array, description: "With the parameter totals, the first 100 tainted or disputed receipts of all pages.", items: {$ref: "#/components/schemas/Receipt"}}
         ledgers: {$ref: "#/components/schemas/Ledgers"}
         retired_ledgers: {$ref: "#/components/schemas/Ledgers", description: The other issuers replace their metal that was there. Metal that these issued is not replaced.}
         taint_unverified: {type: boolean, description: "A ledger did not report its evidence, so each tainted_by may be incomplete."}

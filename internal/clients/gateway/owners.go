@@ -14,28 +14,10 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// maxSuspectExamples bounds holdingsTotals.suspects.
-const maxSuspectExamples = 100
-
-type holdingsTotals struct {
-	sums         display.KindSums
-	receiptCount int
-	// suspects has the first tainted or disputed receipts.
-	suspects []*message.ReceiptView
-}
-
-func (t *holdingsTotals) addReceipts(views []*message.ReceiptView) {
-	t.sums.AddReceipts(views)
-	t.receiptCount += len(views)
-	for _, view := range views {
-		if display.IsSuspect(view) && len(t.suspects) < maxSuspectExamples {
-			t.suspects = append(t.suspects, new(*view))
-		}
-	}
-}
-
-func (t *holdingsTotals) getFields() map[string]any {
-	return map[string]any{"receipt_count": t.receiptCount, "totals_by_kind": t.sums.ListTotals(), "first_suspect_receipts": display.NewReceipts(t.suspects)}
+func sumHoldings(views []*message.ReceiptView) map[string]any {
+	sums := display.KindSums{}
+	sums.AddReceipts(views)
+	return map[string]any{"receipt_count": len(views), "totals_by_kind": sums.ListTotals()}
 }
 
 func (g *gateway) listHoldings(request *http.Request) (any, error) {
@@ -45,14 +27,13 @@ func (g *gateway) listHoldings(request *http.Request) (any, error) {
 	}
 	owner, ledgers, err := parseScope(list.Request)
 	isSuspectFirst, orderErr := parseBoolean(list.Request, "suspect_first")
-	hasTotals, totalsErr := parseBoolean(request, "totals")
-	if err := cmp.Or(err, orderErr, totalsErr); err != nil {
+	if err := cmp.Or(err, orderErr); err != nil {
 		return nil, err
 	}
 	pager := receiptPager[*message.ReceiptView]{
 		listRequest: list, gateway: g,
-		newTotals: func() receiptTotals[*message.ReceiptView] { return &holdingsTotals{sums: display.KindSums{}} },
-		getID:     func(view *message.ReceiptView) receipt.ID { return view.State.ID },
+		sumItems: sumHoldings,
+		getID:    func(view *message.ReceiptView) receipt.ID { return view.State.ID },
 		locate: func(view *message.ReceiptView) copyLocation {
 			return copyLocation{view.State.Controller, listing.ComputeVariant(&view.State)}
 		},
@@ -71,9 +52,6 @@ func (g *gateway) listHoldings(request *http.Request) (any, error) {
 	views, fields, err := pager.getPage()
 	if err != nil {
 		return nil, err
-	}
-	if !hasTotals {
-		delete(fields, "first_suspect_receipts")
 	}
 	fields["receipts"] = display.NewReceipts(views)
 	g.addRetiredLedgers(fields)

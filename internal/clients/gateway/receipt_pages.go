@@ -1,43 +1,17 @@
 package gateway
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"fmt"
 	"maps"
-	"slices"
-	"sort"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
+	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // maxPartsPerPage ends a page early if the ledgers keep reporting almost empty parts.
 const maxPartsPerPage = 4
-
-// receiptKey orders the receipts of a part.
-type receiptKey struct {
-	IsSuspect bool       `json:"suspect,omitzero"`
-	ID        receipt.ID `json:"id"`
-	// Copy is nil in a cursor that is past all copies of ID, so that a receipt that moves is not listed again.
-	Copy *copyLocation `json:"copy,omitzero"`
-}
-
-func compareReceiptKeys(a, b receiptKey) int {
-	switch order := bytes.Compare(a.ID[:], b.ID[:]); {
-	case a.IsSuspect && !b.IsSuspect:
-		return -1
-	case b.IsSuspect && !a.IsSuspect:
-		return 1
-	case order != 0 || a.Copy == nil || b.Copy == nil:
-		return order
-	}
-	return cmp.Or(cmp.Compare(a.Copy.Ledger, b.Copy.Ledger), cmp.Compare(a.Copy.Variant, b.Copy.Variant))
-}
 
 // receiptPart is the receipts in one window of IDs, as in listing.Part.
 type receiptPart[T any] struct {
@@ -46,28 +20,20 @@ type receiptPart[T any] struct {
 	next   *api.ListCursor
 	// fields go in the response.
 	fields map[string]any
-	// The first suspectCount items are listed before the others, and have suspectHash.
-	suspectCount int
-	suspectHash  uint64
 }
 
 func (p *receiptPart[T]) isWholeList() bool { return p.cursor.Window == api.IDWindow{} }
-
-// receiptTotals sums the parts of a list.
-type receiptTotals[T any] interface {
-	addReceipts(items []T)
-	getFields() map[string]any
-}
 
 // receiptPager serves one page of a list of receipts.
 type receiptPager[T any] struct {
 	*listRequest
 	gateway *gateway
 	// readPart returns the part at cursor, ordered by ID.
-	readPart  func(ctx context.Context, cursor api.ListCursor, maxCount int) (*receiptPart[T], error)
-	newTotals func() receiptTotals[T]
-	getID     func(T) receipt.ID
-	locate    func(T) copyLocation
+	readPart func(ctx context.Context, cursor api.ListCursor, maxCount int) (*receiptPart[T], error)
+	// sumItems returns the fields with the totals of a whole list.
+	sumItems func([]T) map[string]any
+	getID    func(T) receipt.ID
+	locate   func(T) copyLocation
 	// isSuspect is nil unless suspect receipts are listed first.
 	isSuspect func(T) bool
 }
@@ -81,60 +47,51 @@ func (p *receiptPager[T]) getPage() (items []T, fields map[string]any, err error
 	if err != nil {
 		return nil, nil, err
 	}
+	if p.isFirstPage {
+		p.cursor.IsSuspectPass = p.isSuspect != nil
+	}
+	// The search for suspect receipts may read the whole list, and leaves time to return its cursor.
+	searchCtx, cancel := listing.WithHalfTimeout(p.Context())
+	defer cancel()
 	fields = map[string]any{"next_cursor": nil}
 	var part *receiptPart[T]
-	for partCount, hasNext := 0, true; hasNext && len(items) < p.limit && partCount < maxPartsPerPage; partCount++ {
-		part, err = p.getPart()
-		if err != nil {
-			return nil, nil, err
+	hasNext, isFull := true, false
+	for partCount := 0; hasNext && !isFull && partCount < maxPartsPerPage; {
+		if part == nil || part.cursor != p.cursor.Part {
+			part, err = p.getPart()
+			if err != nil {
+				return nil, nil, err
+			}
 		}
 		isTaintUnverified := fields["taint_unverified"] == true
 		maps.Copy(fields, part.fields)
 		if isTaintUnverified {
 			fields["taint_unverified"] = true
 		}
-		items, hasNext = p.takeItems(part, items)
-		fields["next_cursor"] = nil
-		if hasNext {
-			fields["next_cursor"] = encodeCursor(p.cursor)
+		if !p.cursor.IsSuspectPass || searchCtx.Err() != nil {
+			partCount++
+		}
+		items, isFull, err = p.takeItems(part.items, items)
+		if err == nil && !isFull {
+			hasNext, err = p.leavePart(part)
+			isFull = len(items) == p.limit
+		}
+		if err != nil {
+			return nil, nil, err
 		}
 	}
+	var cached any
+	if hasNext {
+		fields["next_cursor"] = encodeCursor(p.cursor)
+		if part.cursor == p.cursor.Part {
+			cached = part
+		}
+	}
+	p.gateway.lists.storeList(p.getCacheKey(), cached, int64(len(part.items))*listedReceiptBytes)
 	if hasTotals && !part.isWholeList() {
-		err = p.sumAllParts(fields)
+		err = p.sumWholeList(fields)
 	}
 	return items, fields, err
-}
-
-// takeItems fills items from part, and advances the cursor.
-func (p *receiptPager[T]) takeItems(part *receiptPart[T], items []T) (_ []T, hasNext bool) {
-	start := 0
-	if after := p.cursor.After; after != nil {
-		start = sort.Search(len(part.items), func(index int) bool { return compareReceiptKeys(p.getKey(part, index), *after) > 0 })
-	}
-	end := min(start+p.limit-len(items), len(part.items))
-	items = append(items, part.items[start:end]...)
-	if end < len(part.items) {
-		last := p.getKey(part, end-1)
-		if p.getID(part.items[end]) != last.ID {
-			last.Copy = nil
-		}
-		p.cursor.After = &last
-		p.gateway.lists.storeList(p.getCacheKey(), part, int64(len(part.items))*listedReceiptBytes)
-		return items, true
-	}
-	p.gateway.lists.storeList(p.getCacheKey(), nil, 0)
-	if part.next == nil {
-		return items, false
-	}
-	p.cursor.Part = *part.next
-	if after := p.cursor.After; after != nil && part.cursor.Window.Contains(after.ID) { // A part that is read again can end before it.
-		p.cursor.After = nil
-	}
-	return items, true
-}
-
-func (p *receiptPager[T]) getKey(part *receiptPart[T], index int) receiptKey {
-	return receiptKey{index < part.suspectCount, p.getID(part.items[index]), new(p.locate(part.items[index]))}
 }
 
 // getPart returns the part at the cursor, and makes the cursor select it again.
@@ -147,16 +104,10 @@ func (p *receiptPager[T]) getPart() (*receiptPart[T], error) {
 			return nil, err
 		}
 		if part.isWholeList() {
-			totals := p.newTotals()
-			totals.addReceipts(part.items)
-			maps.Copy(part.fields, totals.getFields())
+			maps.Copy(part.fields, p.sumItems(part.items))
 		}
-		p.sortPart(part)
 	}
-	if !p.isFirstPage && part.suspectHash != p.cursor.SuspectHash {
-		return nil, fmt.Errorf("%w: the suspect receipts have changed", errCursorExpired)
-	}
-	p.cursor.Part, p.cursor.SuspectHash = part.cursor, part.suspectHash
+	p.cursor.Part = part.cursor
 	return part, nil
 }
 
@@ -182,44 +133,16 @@ func (p *receiptPager[T]) loadPart(cursor api.ListCursor, maxCount int, mayOmitL
 	return part, err
 }
 
-// sortPart orders the copies of each ID and, in a whole list, moves the suspect receipts to the front.
-func (p *receiptPager[T]) sortPart(part *receiptPart[T]) {
-	slices.SortStableFunc(part.items, func(a, b T) int {
-		first, second := receiptKey{ID: p.getID(a)}, receiptKey{ID: p.getID(b)}
-		if first.ID == second.ID {
-			first.Copy, second.Copy = new(p.locate(a)), new(p.locate(b))
-		}
-		return compareReceiptKeys(first, second)
-	})
-	if p.isSuspect == nil || !part.isWholeList() || !p.isFirstPage && p.cursor.SuspectHash == 0 {
-		return
+// sumWholeList adds the totals of one listing to fields. A sum of parts could count a merge twice, or not at all.
+func (p *receiptPager[T]) sumWholeList(fields map[string]any) error {
+	maxCount := p.gateway.memory.maxSummedReceipts
+	part, err := p.loadPart(api.ListCursor{Unavailable: p.cursor.Part.Unavailable}, maxCount, false)
+	if err != nil {
+		return err
 	}
-	var suspects, others []T
-	hash := xxhash.New()
-	for _, item := range part.items {
-		if p.isSuspect(item) {
-			suspects = append(suspects, item)
-			_, _ = fmt.Fprint(hash, p.getID(item), p.locate(item).Variant) // A hash does not fail.
-		} else {
-			others = append(others, item)
-		}
+	if !part.isWholeList() {
+		return wallet.NewInputError("totals is true, but this gateway has the memory to add up only %d receipts; use the CLI", maxCount)
 	}
-	if len(suspects) > 0 {
-		part.items, part.suspectCount, part.suspectHash = slices.Concat(suspects, others), len(suspects), hash.Sum64()|1
-	}
-}
-
-// sumAllParts reads the whole list, in as few parts as the memory permits, and adds its totals to fields.
-func (p *receiptPager[T]) sumAllParts(fields map[string]any) error {
-	totals := p.newTotals()
-	for cursor := (&api.ListCursor{Unavailable: p.cursor.Part.Unavailable}); cursor != nil; {
-		part, err := p.loadPart(*cursor, p.gateway.memory.maxSummedReceipts, false)
-		if err != nil {
-			return err
-		}
-		totals.addReceipts(part.items)
-		cursor = part.next
-	}
-	maps.Copy(fields, totals.getFields())
+	maps.Copy(fields, p.sumItems(part.items))
 	return nil
 }

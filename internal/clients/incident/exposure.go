@@ -103,9 +103,7 @@ func MeasureExposure(ctx context.Context, c *client.Client, ledger label.LedgerI
 		scanned = c.ListLedgers(ctx)
 	}
 	exposure, _, _ := MeasureExposurePart(ctx, c, ledger, scanned, api.ListCursor{}, 0)
-	var totals ExposureTotals
-	totals.AddReceipts(exposure.Receipts)
-	exposure.TotalsByKind, exposure.TotalsByOwner = totals.ListTotals()
+	exposure.TotalsByKind, exposure.TotalsByOwner = SumExposure(exposure.Receipts)
 	return exposure
 }
 
@@ -122,28 +120,18 @@ func MeasureExposurePart(ctx context.Context, c *client.Client, ledger label.Led
 	return exposure, part.Cursor, part.Next
 }
 
-// ExposureTotals sums exposed receipts. The zero value is empty.
-type ExposureTotals struct{ byOwner totalSet }
-
-// AddReceipts adds receipts to the totals.
-func (t *ExposureTotals) AddReceipts(receipts []ExposedReceipt) {
-	if t.byOwner == nil {
-		t.byOwner = totalSet{}
-	}
+// SumExposure returns the sorted totals of receipts.
+func SumExposure(receipts []ExposedReceipt) (byKind, byOwner []*Total) {
+	kinds, owners := totalSet{}, totalSet{}
 	var quantity big.Int
 	for index := range receipts {
 		exposed := &receipts[index]
-		t.byOwner.addReceipts(totalKey{class: exposed.Class, kind: exposed.Kind, owner: exposed.Owner, hasOwner: true}, 1, quantity.SetUint64(exposed.Quantity))
+		owners.addReceipts(totalKey{class: exposed.Class, kind: exposed.Kind, owner: exposed.Owner, hasOwner: true}, 1, quantity.SetUint64(exposed.Quantity))
 	}
-}
-
-// ListTotals returns the sorted totals.
-func (t *ExposureTotals) ListTotals() (byKind, byOwner []*Total) {
-	kinds := totalSet{}
-	for _, total := range t.byOwner {
+	for _, total := range owners {
 		kinds.addReceipts(totalKey{class: total.Class, kind: total.Kind}, total.ReceiptCount, &total.Quantity.Int)
 	}
-	return kinds.listSorted(), t.byOwner.listSorted()
+	return kinds.listSorted(), owners.listSorted()
 }
 
 // totalSet holds totals by their class, kind and owner.

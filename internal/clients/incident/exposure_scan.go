@@ -73,10 +73,15 @@ func (s *exposureSource) ScanRange(ctx context.Context, controller label.LedgerI
 	}
 	common, differing := compareViews(first.encodedViews, second.encodedViews)
 	views, err := s.readAllCopies(ctx, controller, differing)
+	receiptCount := len(common)
 	for index := range views {
-		visit(&views[index])
+		view := &views[index]
+		if _, isSelected := s.SelectReceipt(controller, view); isSelected && view.Status.IsLive() { // A liar can name any ID.
+			receiptCount++
+		}
+		visit(view)
 	}
-	return first.isLastRange, cmp.Or(err, s.window.AddReceipts(ctx, controller, len(common)+len(views)), visitViews(common, visit))
+	return first.isLastRange, cmp.Or(err, s.window.AddReceipts(ctx, controller, receiptCount), visitViews(common, visit))
 }
 
 // readAllCopies returns the records of ids in every slot, so that a replica cannot hide one behind another. It may repeat a record.

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
@@ -166,5 +167,24 @@ func TestEndlessTableFailsOnlyItsLedger(t *testing.T) {
 	}
 	if ids, err := ledgers.listExposed(t); !errors.Is(err, listing.ErrLimitExceeded) || !slices.Equal(ids, []byte{1}) {
 		t.Fatalf("exposed IDs are %v with error %v, expected [1] and %v", ids, err, listing.ErrLimitExceeded)
+	}
+}
+
+func TestInventedReceiptsOfOneReplicaDoNotShortenAPart(t *testing.T) {
+	const maxCount = 10
+	for liar := range uint8(proof.ReplicaCount) {
+		ledgers := &fakeLedgers{editPage: func(replica proof.ReplicaID, page *auditquery.Page) {
+			page.Height = 2
+			for id := byte(2); replica.Index == liar && id < 2*maxCount; id++ {
+				page.Items = append(page.Items, new(newView(id, issuerLedger, message.StatusActive)).AppendTo(nil))
+			}
+		}}
+		ledgers.records[issuerLedger] = []message.ReceiptView{newView(1, issuerLedger, message.StatusActive)}
+		part := listing.ListPart(t.Context(), func(window *listing.Window) listing.Source[*ExposedReceipt] {
+			return &exposureSource{window: window, ledgerClient: ledgers}
+		}, label.NewSet(issuerLedger), api.ListCursor{}, maxCount)
+		if err := errors.Join(part.Errors...); err != nil || len(part.Values) != 1 || part.Next != nil {
+			t.Errorf("liar %d: the part has %d receipts, next cursor %v and error %v, expected the whole list of 1", liar, len(part.Values), part.Next, err)
+		}
 	}
 }

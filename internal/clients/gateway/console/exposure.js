@@ -76,7 +76,6 @@ function renderExposure(ledger, firstPage) {
     ...renderListTotals({
       firstPage,
       segments: ["ledgers", ledger, "exposure"],
-      notice: "Its totals take longer.",
       render: renderTotals,
     }),
     createSection("Receipts", table),

@@ -12,15 +12,15 @@ export function createCountBadge(firstPage) {
 }
 
 /**
- * Returns the totals of a list. Those of a long one are read on request, and notice says what is unknown until then.
+ * Returns the totals of a list. Those of a long one are read on request.
  * @template {{receipt_count?: number}} ListPage
- * @param {{firstPage: ListPage, segments: string[], parameters?: Record<string, string>, notice: string,
+ * @param {{firstPage: ListPage, segments: string[], parameters?: Record<string, string>,
  *   render: (page: ListPage) => Content[]}} list
  * @returns {Content[]}
  */
-export function renderListTotals({ firstPage, segments, parameters, notice, render }) {
+export function renderListTotals({ firstPage, segments, parameters, render }) {
   if (firstPage.receipt_count !== undefined) return render(firstPage);
-  const container = createElement("div", {}, createNotice("This list is too long to add up at once.", "warning", notice));
+  const container = createElement("div", {}, createNotice("This list is too long to add up at once.", "warning"));
   const button = createActionButton("Read the whole list", async () => {
     const query = { ...parameters, totals: "true", limit: "1", timeout: `${TOTALS_TIMEOUT_SECONDS}s` };
     container.replaceChildren(...render(await fetchResource(segments, query, (TOTALS_TIMEOUT_SECONDS + 5) * 1000)));

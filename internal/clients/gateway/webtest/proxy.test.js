@@ -26,7 +26,7 @@ const proxy = createServer((request, response) => {
 });
 
 before(async () => {
-  await network.start("--ledgers", "1");
+  await network.start("--ledgers", "2");
   const rows = Array.from({ length: 150 + LONG_LIST_SIZE }, (_, index) => `W-${index},copper,A,1,t,${index < 150 ? "alice" : "bank"}`);
   const file = join(network.directory, "warrants.csv");
   writeFileSync(file, ["warrant,commodity,grade,quantity,unit,owner", ...rows, ""].join("\n"));
@@ -62,3 +62,15 @@ for (const path of [REMOVED_PATH, KEPT_PATH]) {
     assert.deepEqual([tab.page.url(), tab.errors], [`${url}/`, []]);
   });
 }
+
+test("a long list shows its tainted receipt first", async () => {
+  const flags = "--ledger 0 --owner bank --kind tin/A --quantity 1t --warrant T".split(" ");
+  const { id } = network.runCommand("issue", ...flags).receipts[0];
+  for (const ledger of ["1", "0"]) network.runCommand("transfer", id, "--to-ledger", ledger);
+  network.runCommand("evidence", "declare", "1", "--reason", "test", "--yes");
+  const tab = new ConsoleTab(await browser.newPage({ viewport: VIEWPORTS.desktop }), network.clients[0], "auditor", "desktop");
+  await tab.openPage("holdings/bank");
+  await tab.signIn();
+  await tab.waitForText("This list has tainted or disputed receipts.");
+  assert.match(await tab.getSection("Live receipts").getByRole("row").nth(1).innerText(), /tainted.*tin\/A/s);
+});

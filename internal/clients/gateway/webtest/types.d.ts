@@ -152,7 +152,6 @@ interface HoldingsPage extends Page {
   receipts: Receipt[];
   receipt_count?: number;
   totals_by_kind?: KindTotal[];
-  first_suspect_receipts?: Receipt[];
   taint_unverified: boolean;
 }
 
