@@ -34,3 +34,5 @@ Gateways that take turns each read every part, which is why the walk is slow. A 
 A list of several parts, or from several gateways, is no longer one moment: a merge between two pages can be counted twice or not at all. `ListHoldings`, `exposure` and `reconcile` remain one listing.
 
 A receipt that turns suspect between two gateways' pages would move to a page that has passed. The cursor therefore has a hash of the suspect receipts, and expires if that changes.
+
+**Later.** The [independent check](independent-check-deployments.md) added `suspect_first` for long lists, and takes all totals from one listing.

@@ -28,3 +28,5 @@ No copy tool that we know does that: `rsync --inplace` writes only changed block
 said "overwritten". A mark that was really overwritten then matched it. One run of the tests on a busy disk failed, and 270 repeats did not; `TestOverwriteIsDetectedAfterSlowBinding` now forces that delay.
 
 **Test.** `TestMarkBindingDetectsCopies`, and `TestUnsealedMarkIsSealedAtFirstWrite` for the upgrade.
+
+**Later.** The [independent check](independent-check-deployments.md) found that `mv` also keeps the seal, and closed both gaps with an extended attribute.

@@ -5,21 +5,14 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"iter"
-	"sync"
-	"time"
 
 	"github.com/shopspring/decimal"
 	"github.com/spf13/cobra"
 
-	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
-	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 )
 
@@ -51,10 +44,10 @@ func newHoldingsCommand(env *environment) *cobra.Command {
 		}
 		output := bufio.NewWriter(env.stdout)
 		// The reader of the output may be slow, so each part has its own timeout.
-		if views := parts.readParts(command.Root().Context()); env.jsonOutput {
-			err = writeReceiptsJSON(output, views, display.NewReceipts, func() map[string]any { return parts.completeFields(fields) })
+		if ctx := command.Root().Context(); env.jsonOutput {
+			err = writeReceiptsJSON(output, parts.readParts(ctx), display.NewReceipts, func() map[string]any { return parts.completeFields(fields) })
 		} else {
-			err = s.newDescriber().writeHoldings(output, views)
+			err = s.newDescriber().writeHoldings(ctx, output, parts)
 		}
 		err = cmp.Or(err, output.Flush())
 		if err != nil {
@@ -63,8 +56,8 @@ func newHoldingsCommand(env *environment) *cobra.Command {
 		if retired := s.client.Keyring().RetiredLedgers(); !retired.IsEmpty() {
 			fmt.Fprintln(env.stderr, display.DescribeRetiredHoldings(s.client.Manifest(), retired))
 		}
-		if parts.partCount > 1 {
-			fmt.Fprintf(env.stderr, "This list was read in %d parts, so it can count a merge or split meanwhile twice or not at all. For exact totals, use --snapshot.\n", parts.partCount)
+		if parts.isInexact {
+			fmt.Fprintln(env.stderr, "Receipts were merged or split during this long list, so its rows can show both inputs and outputs, or neither. --snapshot avoids that.")
 		}
 		if parts.taintErr != nil {
 			env.printProgress("Warning: %v", parts.taintErr)
@@ -75,76 +68,10 @@ func newHoldingsCommand(env *environment) *cobra.Command {
 	})
 }
 
-// maxHoldingsPartSize bounds the memory of a listing to about 300 MB.
-const maxHoldingsPartSize = 1 << 17
-
-// holdingsReader reads holdings in parts. Its last four fields cover the parts so far.
-type holdingsReader struct {
-	client  *client.Client
-	owner   client.Owner
-	ledgers label.Set
-	timeout time.Duration
-	// maxPartSize is 0 for one part.
-	maxPartSize int
-
-	partCount         int
-	unavailable       label.Set
-	isTaintUnverified bool
-	taintErr          error
-}
-
-// readParts reads each part while the caller handles the last. It ends after an error.
-func (r *holdingsReader) readParts(ctx context.Context) iter.Seq2[[]*message.ReceiptView, error] {
-	return func(yield func([]*message.ReceiptView, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		for waitForPart := r.startPart(ctx, api.ListCursor{}); waitForPart != nil; {
-			part, err := waitForPart()
-			waitForPart = nil
-			if part.Next != nil {
-				waitForPart = r.startPart(ctx, *part.Next)
-			}
-			if errors.Is(err, client.ErrTaintUnverified) {
-				r.taintErr, err = err, nil
-			}
-			r.isTaintUnverified = r.isTaintUnverified || r.taintErr != nil || display.HasUnverifiedTaint(part.Receipts)
-			r.partCount++
-			r.unavailable = part.Cursor.Unavailable
-			if !yield(part.Receipts, err) {
-				return
-			}
-		}
-	}
-}
-
-func (r *holdingsReader) startPart(ctx context.Context, cursor api.ListCursor) (waitForPart func() (client.HoldingsPart, error)) {
-	waitForPart = sync.OnceValues(func() (client.HoldingsPart, error) {
-		ctx, cancel := context.WithTimeout(ctx, r.timeout)
-		defer cancel()
-		return r.client.ListHoldingsPart(ctx, r.owner, r.ledgers, cursor, r.maxPartSize)
-	})
-	go func() { _, _ = waitForPart() }() // The caller gets the same results.
-	return waitForPart
-}
-
-func (r *holdingsReader) completeFields(fields map[string]any) map[string]any {
-	fields["unavailable_ledgers"] = r.unavailable
-	if r.partCount > 1 {
-		fields["part_count"] = r.partCount
-	}
-	if retired := r.client.Keyring().RetiredLedgers(); !retired.IsEmpty() {
-		fields["retired_ledgers"] = retired
-	}
-	if r.isTaintUnverified {
-		fields["taint_unverified"] = true
-	}
-	return fields
-}
-
-func (d *describer) writeHoldings(output io.Writer, parts iter.Seq2[[]*message.ReceiptView, error]) error {
+func (d *describer) writeHoldings(ctx context.Context, output io.Writer, parts *holdingsReader) error {
 	const milligramsPerTonneExponent = 9
 	sums, receiptCount := display.KindSums{}, 0
-	for views, err := range parts {
+	for views, err := range parts.readParts(ctx) {
 		if err != nil {
 			return err
 		}
@@ -157,6 +84,13 @@ func (d *describer) writeHoldings(output io.Writer, parts iter.Seq2[[]*message.R
 			d.writeReceiptTable(text, chunk)
 			return nil
 		})
+		if err != nil {
+			return err
+		}
+	}
+	if parts.isInexact {
+		var err error
+		sums, receiptCount, err = parts.sumHoldings(ctx)
 		if err != nil {
 			return err
 		}

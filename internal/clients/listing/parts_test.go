@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -66,4 +67,27 @@ func TestPartsAreBoundedAndHaveEachReceiptOnce(t *testing.T) {
 			t.Errorf("ledgers %v: %d receipts are listed, expected each of %d once", ledgers, len(listed), len(ids))
 		}
 	}
+}
+
+// evasiveLedger reports too many receipts in each window that can shrink, and none in the others.
+type evasiveLedger struct{ idleLedgers }
+
+func (l evasiveLedger) ScanRange(ctx context.Context, ledger label.LedgerID, _ uint64, _ uint32, _ func(*message.ReceiptView)) (bool, error) {
+	if l.window.Width() > minWindowWidth {
+		return true, l.window.AddReceipts(ctx, ledger, 1<<20)
+	}
+	return true, nil
+}
+
+func TestDishonestLedgerCannotProlongAList(t *testing.T) {
+	knownbug.ExpectFailure(t, "the list has over 10000 parts", func(t *testing.T) {
+		const maxPartCount = 10_000
+		newSource := func(window *Window) Source[receipt.ID] { return evasiveLedger{idleLedgers{window: window}} }
+		for index, cursor := 0, new(api.ListCursor); cursor != nil; index++ {
+			if index == maxPartCount {
+				t.Fatalf("the list has over %d parts", maxPartCount)
+			}
+			cursor = ListPart(t.Context(), newSource, label.NewSet(0), *cursor, 100).Next
+		}
+	})
 }

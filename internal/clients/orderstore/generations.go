@@ -45,7 +45,8 @@ func (d *database) openFrozenGenerations() error {
 			return fmt.Errorf("%w: %s is missing", ErrDamaged, getMarkerPath(directory))
 		case marker&frozenFlag == 0:
 			var isFrozen bool
-			if isFrozen, err = d.completeFreeze(hasMarker); !isFrozen {
+			isFrozen, err = d.completeFreeze(hasMarker)
+			if !isFrozen {
 				return err
 			}
 		case marker == frozenFlag:
@@ -187,7 +188,9 @@ func (d *database) readLatestValue(key []byte) ([]byte, error) {
 func (d *database) deleteFrozenBefore(cutoff receipt.Timestamp) error {
 	d.usage.Lock()
 	defer d.usage.Unlock()
-	if d.isClosed.Load() || slices.ContainsFunc(d.frozen, func(frozen generation) bool { return mayHaveOrders(frozen.db, encodeOrderBound(cutoff), []byte{prefixOrder + 1}) }) {
+	if d.isClosed.Load() || slices.ContainsFunc(d.frozen, func(frozen generation) bool {
+		return mayHaveOrders(frozen.db, encodeOrderBound(cutoff), []byte{prefixOrder + 1})
+	}) {
 		return nil
 	}
 	for len(d.frozen) > 0 {

@@ -83,7 +83,7 @@ func TestDamagedTableBlocksOnlyItsKeys(t *testing.T) {
 }
 
 func freezeStore(t *testing.T, store *Store) {
-	checkError(t, store.attempt.backend.(*server).database.freezeGeneration())
+	checkError(t, store.attempt.backend.(*server).freezeGeneration())
 }
 
 func TestLaterGenerationIsNotIgnored(t *testing.T) {

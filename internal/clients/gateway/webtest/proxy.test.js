@@ -66,7 +66,7 @@ for (const path of [REMOVED_PATH, KEPT_PATH]) {
 test("a long list shows its tainted receipt first", async () => {
   const flags = "--ledger 0 --owner bank --kind tin/A --quantity 1t --warrant T".split(" ");
   const { id } = network.runCommand("issue", ...flags).receipts[0];
-  for (const ledger of ["1", "0"]) network.runCommand("transfer", id, "--to-ledger", ledger);
+  network.runCommand("transfer", id, "--to-ledger", "1");
   network.runCommand("evidence", "declare", "1", "--reason", "test", "--yes");
   const tab = new ConsoleTab(await browser.newPage({ viewport: VIEWPORTS.desktop }), network.clients[0], "auditor", "desktop");
   await tab.openPage("holdings/bank");
