@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"time"
+
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -8,8 +10,9 @@ import (
 // executedBlock is an uncommitted block in the Application's state.
 type executedBlock struct {
 	block *Block
-	// header is valid up to getExecutedHeight.
-	header proof.Header
+	// header is valid up to getExecutedHeight, and so is duration for a large block.
+	header   proof.Header
+	duration time.Duration
 }
 
 // getExecutedHeight returns the height of the last block whose execution has ended.
@@ -68,7 +71,10 @@ func (c *Core) maybeExecuteBlock() bool {
 	private, executed := *block, &executedBlock{block: block}
 	c.executed = append(c.executed, executed)
 	var header proof.Header
-	c.runOnStage(eventloop.ExecuteStage, c.isLarge(block), func() { header = c.application.ExecuteBlock(&private) }, func() { executed.header = header })
+	startedAt := c.timers.elapsed
+	c.runOnStage(eventloop.ExecuteStage, c.isLarge(block), func() { header = c.application.ExecuteBlock(&private) }, func() {
+		executed.header, executed.duration = header, c.timers.elapsed-startedAt
+	})
 	return true
 }
 

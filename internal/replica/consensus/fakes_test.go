@@ -131,6 +131,7 @@ type listApplication struct {
 	payloads []string
 	// headers are those of the committed block and of the executed ones.
 	headers     []proof.Header
+	hasIdleCPU  bool
 	isCorrupt   bool
 	skipsChecks bool
 	onCommit    func(*Block, *proof.CertifiedHeader)
@@ -178,7 +179,7 @@ func (*listApplication) IsBarrier(block *Block) bool {
 	return strings.Contains(string(block.Payload), "barrier")
 }
 
-func (*listApplication) HasIdleCPU() bool { return false }
+func (a *listApplication) HasIdleCPU() bool { return a.hasIdleCPU }
 
 func (*listApplication) CanExecuteBlock() bool { return true }
 
