@@ -50,7 +50,11 @@ CPU time rose by 13, 9 and 8% in three pairs with the old binary first, and by 6
 
 **Leaders under load**, one run each, two ledgers at 12,000/s: the worst second's p99 was 0.3 s after a kill, 0.6 s after a cut-off and 1.1 s with syncs of 400 ms, with one view change each.
 At 40,000/s on one ledger, a leader that ran 30% of the time was replaced, with a p99 of 1.6 s over the run. **One that ran 50% of the time was kept**, and sustained the rate at a p99 of 0.66 s.
-A lower threshold was not built: a healthy leader at saturation also waits for two executions, and each false view change would cost a backlog.
+
+**A leader on a slower machine.** On a cluster, the busiest leader used 4.8 cores with its execute stage 90% busy, while its followers used 1.4 to 2.2. Nobody suspected it, because a round may take twice a follower's own time.
+Followers now also compare the wait for a certificate with their own execution. With a sleep of 110 ns per payload byte in the leader's execution, at 45,000/s, p99 was 1.0 s in two runs with that rule, and 1.2 and 4.6 s without it.
+All four changed the view once. Five overloaded runs without a fault changed none; three of them had an earlier threshold of 1.5 executions. The rule does not see a leader whose admission is the limit:
+one that ran 45% of the time was replaced in only two of six runs. It was not measured on a cluster.
 
 ## Distance
 

@@ -7,7 +7,8 @@ import (
 
 // A leader on a slower machine limits the ledger's rate, although its rounds stay within twice a follower's own time.
 // Its followers then vote early, and wait for its execution. So a follower with idle CPU time compares the wait for a large
-// block's certificate with its own execution of that block. A saturated leader that is as fast takes about one execution more.
+// block's certificate with its own execution of that block. A saturated leader that is as fast needs less than one
+// execution more, because its own starts before the proposal arrives.
 const (
 	minCertificateTolerance = 10 * time.Millisecond
 	// lateCertificatePeriod is how long at least two certificates in three must be late.
@@ -32,7 +33,7 @@ func (c *Core) monitorCertificate(s *slot, executionTime, interval time.Duration
 		return
 	}
 	farthest := slices.MaxFunc(c.peers[:], func(a, b peer) int { return int(a.roundTrip - b.roundTrip) })
-	excess := c.timers.elapsed - s.votedAt - minCertificateTolerance - executionTime*3/2 - 2*min(farthest.roundTrip, maxBusyInterval)
+	excess := c.timers.elapsed - s.votedAt - minCertificateTolerance - executionTime - 2*min(farthest.roundTrip, maxBusyInterval)
 	if d.addSample(excess, min(interval, maxBusyInterval)) {
 		c.suspectLeader(&c.counters.SlowLeaderSuspicions)
 	}
