@@ -50,7 +50,7 @@ More machines make that less harmful, because each then has slack.
 
 In the long run, the busiest leader's CPU use rose from 4.6 to 5.3 cores, and its blocks fell from 26 to 18 a second. Each checkpoint had moved the hot set's tombstones to cold
 files, from which they were read back. The retention size of 1 GiB was also about the size of the log, so the archive's encoder read every block again from disk. Both were changed:
-see [partitions](partitions.md).
+see [partitions](parallel-execution.md).
 
 ### Faults in quick succession
 
