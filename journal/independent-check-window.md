@@ -1,0 +1,68 @@
+# The independent check of the window and the partitions
+
+## Problem
+
+Consensus now has up to eight uncommitted blocks, large blocks execute in partitions, and the event loop runs beside an execution. So the tables rarely equal the committed
+state, and several rules that held for one block in progress were carried over unchanged. A model that wrote none of that code read the changes since `c0cce115`, and then
+recorded clients on real processes. [The earlier check](independent-check-v4.md) has the rules that did not change.
+
+## The promises that these changes can break
+
+| Promise | Source | Checked by |
+|---|---|---|
+| No crash, view change or lying replica undoes a saved order or forks a ledger. | brief, guarantees | `single_control`, `final_outcome`, `atomicity`; a replica halts on a fork, which fails the run |
+| Results depend on no thread count, restart, revert or snapshot. | architecture | A replica halts if it differs from a certificate. By hand with 1, 3 and 7 threads. |
+| No answer shows an uncommitted block, and a read shows every saved order. | brief, guarantees | `fresh_read`, `single_control`, `listing`, `history`, `feed`, `reconcile` |
+| An honest ledger is never accused or disputed, and one lying replica hides no evidence. | guarantees, trust model | `taint`, `no_dispute`, `interface` |
+| Labels are complete and bounded, and other ledgers' receipts keep moving. | brief | `complete_label`, `bounded_label`, `isolation`, `progress` |
+| An old, cut or empty disk signs nothing. A rebuild or an adoption of two latest disks loses no saved order. | backup | `old_disk`; scripts; `TestRandomSchedulesWithRepairs` |
+| With its key proof, a ledger survives the loss of a key change's certificate. | consensus | The simulator only |
+| No receipt moves without the signers that its terms name, and a retirement copies the terms. | locks | `signers`, `lock`, `freeze`, `holder_sale`, `retirement` |
+
+## Design
+
+`tools/promisecheck` now locks, freezes, unlocks and sells as a holder, and submits orders with wrong signers, also while they race valid ones. It records which keys signed,
+and has its own copy of the table of signers. Three planted bypasses are caught. The first version missed one of them by chance, so wrong holders are now tried more often.
+It does not reassign, and has no indivisible lots.
+
+A run can pass without ever having had two blocks in progress. So it adds up the replicas' counters, and `-require-window` fails if any of six is 0. Syncs that were 60 ms slower
+gave deep locks, but two of three runs had no view change in one. The schedule now has 100 ms.
+
+## Finds
+
+| Find | How it was found | Result |
+|---|---|---|
+| **A rebuild forked the ledger.** One intact disk had a lock above the other's committed height, on a chain that a later view had replaced. It was copied twice, and the copies certified that chain over saved blocks. With one block, an abandoned lock could not be the higher one. | Reading, then a script | Fixed: the chain must contain the committed block. `window_rebuild_ignores_abandoned_lock` |
+| **A log that had lost a vote was proven.** A commit can be appended before the lock that the log stage is writing. The log then has a higher committed height than the mark, and the comparison ignored the mark's lock. | Reading, then a script | Fixed. `window_mark_behind_commit` |
+| **A key change could halt a ledger for good.** Its parent's certificate was only on the leader's disk, which was lost, and the new key could not sign that height. | Reading, then the simulator | Fixed: a barrier gets a vote only after its parent's commit is synced. `TestKeyChangeOnLostDisk` |
+| **A lying leader could hide a forwarded accusation.** Detection now reads uncommitted tables, and remembered an invalid accusation from a reverted block under the key that the real one would have. | Reading, then a unit test; not run with a real liar | Fixed. `TestAccusationOfARevertedBlockDoesNotSuppressAValidOne` |
+| The client called honest issuers dishonest if a retirement interrupted a `split --by-issuer` that only one of them had registered. No metal was wrong. | Run 7 | The accusation is fixed. The order still has no outcome: known issue with an expected failure, which `progress` exempts. |
+| A gateway refused its own feed cursor for good, if the first page had only alerts because a ledger had pruned. | Run 5 | Fixed. `TestCursorBeforeTheFirstEventIsAccepted` |
+| A gateway's exposure showed a merge or split twice or not at all. | Runs 5, 9 and 10 | The known issue of [lists in parts](list-cursors.md), which weakens a promise of `877c948`. `listing` now exempts merges and splits in those lists only. The restart of a gateway was added to the issue; that it caused runs 9 and 10 is inferred from the request log. |
+
+The first four need a deep window and a second event, such as a repair or a key change. The authors' seeds had not reached them, and neither did these runs.
+The new random schedules catch an adoption that ignores a peer's lock, but 2,000 of them did not find the rebuild's fork.
+
+Suspicions that reading cleared: partial locks above unchecked ancestors, a prepare after a snapshot or a restart, a new block after a certificate of the view, staged records
+after a crash, the order of reads and commits, and messages that overtake a `Forget` or a `Tick`. Left as they are: a reverted block can delay the resolver's search for an invalid
+statement by 32 s, and `adopt --height` counts an abandoned lock, which is a known issue.
+
+## Runs
+
+RUNS
+
+## Changed tests
+
+| Change | Verdict |
+|---|---|
+| The detector's test dropped the case of a fault in an uncommitted block. | **Weaker.** Restored as `TestFaultIsReportedOnlyAfterItsBlockCommits`, which fails if the detector reads the tables. |
+| `TestOverloadIsRejectedAndDrains` sends 160,000 orders instead of 100,000. | Slightly weaker, accepted. It requires the same share of errors. That share also bounded the pending and unread acceptances, at 41,700 before and 66,700 now. |
+| The fake log's check of a vote accepts a lock above its height. | As strict: such a lock covers the vote. It gained the check of each prepare against the synced height. |
+| `recreated_disk` counts only the recreated replica's prepares. | As strict. The others now prepare the next block. |
+| The known bug of the slow leader tries three delays. | Stricter once it is fixed |
+| The breakpoints of the step faults ignore frames of lower heights. | As strict: a case still fails unless the records show its phase. |
+| The planted bugs of consensus and the simulator | None was dropped. `prepare_after_catch_up` became `window_prepare_needs_synced_commit`. |
+| [The repair of the order checker](independent-check-terms.md#changed-tests) | It removes no check, and restores both that were lost. |
+| The other tests of `internal/replica`, `internal/testkit` and `client` | Mechanical, or an expected failure became a passing test. |
+
+These verdicts come from reading, except for the first.
