@@ -54,7 +54,7 @@ func (op *operation) setResult(s *session, result tracking.Result, cause error) 
 		progress := op.GetProgress()
 		op.cause = fmt.Errorf("%w: the issuers %v have registered order %v, and the issuers %v never will; if the former have just been retired, ask again",
 			ErrDishonestLedger, progress.Registered, op.ID, progress.Missing)
-		if op.hasFastMode { // A split by issuer is the only fast order of several issuers, and needs no liar to end so.
+		if op.hasFastMode { // The only fast order of several issuers is a split that keeps the owner. It needs no liar to end so.
 			op.cause = fmt.Errorf("%w: only the issuers %v have registered the split %v; no metal has changed its owner, so look in the holdings",
 				ErrLedgerRetired, progress.Registered, op.ID)
 		}
