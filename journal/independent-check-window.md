@@ -36,9 +36,9 @@ gave deep locks, but two of three runs had no view change in one. The schedule n
 | **A log that had lost a vote was proven.** A commit can be appended before the lock that the log stage is writing. The log then has a higher committed height than the mark, and the comparison ignored the mark's lock. | Reading, then a script | Fixed. `window_mark_behind_commit` |
 | **A key change could halt a ledger for good.** Its parent's certificate was only on the leader's disk, which was lost, and the new key could not sign that height. | Reading, then the simulator | Fixed: a barrier gets a vote only after its parent's commit is synced. `TestKeyChangeOnLostDisk` |
 | **A lying leader could hide a forwarded accusation.** Detection now reads uncommitted tables, and remembered an invalid accusation from a reverted block under the key that the real one would have. | Reading, then a unit test; not run with a real liar | Fixed. `TestAccusationOfARevertedBlockDoesNotSuppressAValidOne` |
-| The client called honest issuers dishonest if a retirement interrupted a `split --by-issuer` that only one of them had registered. No metal was wrong. | Run 7 | The accusation is fixed. The order still has no outcome: known issue with an expected failure, which `progress` exempts. |
-| A gateway refused its own feed cursor for good, if the first page had only alerts because a ledger had pruned. | Run 5 | Fixed. `TestCursorBeforeTheFirstEventIsAccepted` |
-| A gateway's exposure showed a merge or split twice or not at all. | Runs 5, 9 and 10 | The known issue of [lists in parts](list-cursors.md), which weakens a promise of `877c948`. `listing` now exempts merges and splits in those lists only. The restart of a gateway was added to the issue; that it caused runs 9 and 10 is inferred from the request log. |
+| The client called honest issuers dishonest if a retirement interrupted a `fast` split of a merged receipt that only one of them had registered. No metal was wrong. | Run 8 | The accusation is fixed. The order still has no outcome: known issue with an expected failure, which `progress` exempts. |
+| A gateway refused its own feed cursor for good, if the first page had only alerts because a ledger had pruned. | Run 6 | Fixed. `TestCursorBeforeTheFirstEventIsAccepted` |
+| A gateway's exposure showed a merge or split twice or not at all. | Runs 6, 9 and 10 | The known issue of [lists in parts](list-cursors.md), which weakens a promise of `877c948`. `listing` now exempts merges and splits in those lists only. The restart of a gateway was added to the issue; that it caused runs 9 and 10 is inferred from the request log. |
 
 The first four need a deep window and a second event, such as a repair or a key change. The authors' seeds had not reached them, and neither did these runs.
 The new random schedules catch an adoption that ignores a peer's lock, but 2,000 of them did not find the rebuild's fork.
@@ -49,7 +49,35 @@ statement by 32 s, and `adopt --height` counts an abandoned lock, which is a kno
 
 ## Runs
 
-RUNS
+All ran on one 32-core machine at a load average of 20 to 230 from other work, so their rates say nothing about speed. `window.jsonl` kills, pauses, cuts off and wipes leaders,
+puts an old disk back, damages a log, kills all replicas, and makes one replica of each ledger lie in every way. All runs but 2 and 3 then kill a ledger and pause all but one, and each
+ends with a retirement under load. *Small* builds use partitions from 2 KiB and stages from 6 KiB, so that the recorded orders run in them at a low rate too.
+The three counters are summed over all replicas: locks of three or more blocks, chains that a new leader proposed again, and inputs in partitions.
+
+| Run | Commit | Ledgers, build and other load | Calls | Deep locks | Chains | Partitioned | Violations |
+|---|---|---|---|---|---|---|---|
+| 1 | `b19e8933` | 3; 20,000/s offered, 3,668 reached; no terms yet | 35,182 | not counted | | | 0 |
+| 2 | | 3; `short.jsonl` | 11,037 | 4 | 0 | 0 | 3,296: the checker could not parse a lock's expiry |
+| 3 | | The same | 7,767 | | | | 0 |
+| 4 | before `e601499a` landed | 3; 2 million receipts, 40,000/s offered, 10,403 reached | 34,331 | 4,693 | 2 | 14,781,210 | 3: the checker asked again with a request that knew it was never sent |
+| 5 | The same | 3, small, under the race detector; 279/s | 18,435 | 93 | 0 | 785,905 | The same 3; no race |
+| 6 | `2be844d4` | 5, small; fast policy, double spend, pruning; 2,602/s | 61,828 | 641 | 0 | 4,578,092 | 5,779 from the cursor, and 6 from long lists. Stopped before the retirement, because the second copy kept its ledger from pruning. The flags now exclude that. |
+| 7 | after `ba475367` | 4, small; old disks, policy changes, 2 ledgers destroyed; 3,467/s | 30,706 | 688 | 1 | 9,383,322 | 0 |
+| 8 | `f413aec0` | 5, small; dishonest ledger, pruning, interrupted retirement; 2,829/s | 48,579 | 14,393 | 15 | 4,990,912 | 4: the split |
+| 9 | `3b5080e1` | 4, small; random faults, fast policy, double spend, 500 lots; 1,795/s | 102,981 | 274 | 0 | 4,335,619 | 2: one list |
+| 10 | `3b5080e1` | 5, small; fast policy, pruning, 2 destroyed, interrupted, 500 lots; 2,269/s | 82,986 | 1,840 | 3 | 5,035,722 | 1: one list |
+| 11 | `729419fc` | As 9, with another seed; 2,013/s | 101,234 | 171 | 0 | 4,302,843 | 2: the known issue of the split, in an ordinary `fast` split that the exemption had missed |
+
+`tessera-chaos run` applies the checker of `tessera check` to its whole load. With `window.jsonl` on 3 ledgers and 15,000/s offered, it checked 952,729 saved orders and 2.9 million reads without a
+violation, through 5,325 deep locks, 7 such chains and 10.8 million partitioned inputs. Neither checker could judge isolation during those faults, because all ledgers were slowed.
+
+By hand: 1.5 million locks and holders' sales on 2 ledgers, while one replica had 1 thread and another 3. During that load a running replica was backed up and another restored from it.
+Then the busier ledger was killed three times, and each time two other replicas were deleted and rebuilt. No operation failed, the final state was right, and no replica halted.
+
+In the simulator at `9e838dcb`, 3,000 new window seeds passed: 1,200 honest, 600 dishonest and 1,200 with storage faults. Of 12,000 schedules with repairs, one failed, because the test
+asked to adopt a directory without a block.
+
+Not run: a power loss on real processes, a key change or an upgrade under a deep window on real processes, and a lying replica that aims at the window. The simulator's liars draw their lies at random.
 
 ## Changed tests
 
