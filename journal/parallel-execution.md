@@ -55,7 +55,7 @@ accepting steps took 40% of the time, executing steps again 23% and checking rea
 
 ## Decision
 
-Not kept. Eight threads shorten the critical path by 23 to 27% and nearly double the CPU time. At 300,000/s, 32 cores allow 107 µs per
+Not kept; [partitions](partitions.md) were, later. Eight threads shorten the critical path by 23 to 27% and nearly double the CPU time. At 300,000/s, 32 cores allow 107 µs per
 transfer for everything. Serial execution on four replicas already takes 39 µs of those, and this design would take about twice as much.
 It could help only where a replica has many idle cores of its own.
 
