@@ -26,7 +26,8 @@ and has its own copy of the table of signers. Three planted bypasses are caught.
 It does not reassign, and has no indivisible lots.
 
 A run can pass without ever having had two blocks in progress. So it adds up the replicas' counters, and `-require-window` fails if any of six is 0. Syncs that were 60 ms slower
-gave deep locks, but two of three runs had no view change in one. The schedule now has 100 ms.
+gave deep locks, but two of three runs had no view change in one. The schedule now has 100 ms. After runs 12 and 14 had none either, it kills every ledger's leader at first, and pauses two.
+Such a view change still depends on timing, so a run on a busy machine can fail for lack of one.
 
 ## Finds
 
@@ -67,6 +68,12 @@ The three counters are summed over all replicas: locks of three or more blocks, 
 | 9 | `3b5080e1` | 4, small; random faults, fast policy, double spend, 500 lots; 1,795/s | 102,981 | 274 | 0 | 4,335,619 | 2: one list |
 | 10 | `3b5080e1` | 5, small; fast policy, pruning, 2 destroyed, interrupted, 500 lots; 2,269/s | 82,986 | 1,840 | 3 | 5,035,722 | 1: one list |
 | 11 | `729419fc` | As 9, with another seed; 2,013/s | 101,234 | 171 | 0 | 4,302,843 | 2: the known issue of the split, in an ordinary `fast` split that the exemption had missed |
+| 12 | `bf726b03` | As 4; 8,117/s | 29,833 | 5,141 | 0 | 8,037,506 | 0, but it failed for lack of a chain |
+| 13 | `bf726b03` | As 8; 2,627/s | 57,607 | 748 | 1 | 4,983,357 | 0 |
+| 14 | `bf726b03` | As 7, with the fast policy; 3,478/s | 31,835 | 674 | 0 | 11,020,667 | 0, but it failed for lack of a chain |
+| 15 | `bf726b03` | As 5; 274/s | 19,087 | 147 | 0 | 812,420 | 0; no race |
+| 16 | `bf726b03` | As 12, with more leaders replaced; 13,892/s | 34,618 | 5,302 | 2 | 19,418,928 | 0 |
+| 17 | The same replicas and SDK | As 14, with more leaders replaced; 3,712/s | 27,867 | 10,457 | 20 | 9,484,597 | 0 |
 
 `tessera-chaos run` applies the checker of `tessera check` to its whole load. With `window.jsonl` on 3 ledgers and 15,000/s offered, it checked 952,729 saved orders and 2.9 million reads without a
 violation, through 5,325 deep locks, 7 such chains and 10.8 million partitioned inputs. Neither checker could judge isolation during those faults, because all ledgers were slowed.
