@@ -85,8 +85,20 @@ into any 2 s. So no machine or fault caused them, although the second run had 2 
 
 ## The protocol of rules version 4
 
-Commit `e810723a` alternated with `877c948` five times, on the same kind of machine. [performance.md](../docs/performance.md#the-commit-protocol) has each run. The median p99 was 496 ms
+Commit `e810723a` alternated with `877c948` five times, on the same kind of machine. The median p99 was 496 ms
 against 754, which **misses** the target of half. An earlier comparison, of `70964be9`, had 705; 500; 557 against 819; 705; 721.
+
+| | `e810723a` | `877c948` |
+|---|---|---|
+| Idle chain of sales, ms per hop | 13; 14; 14; 14; 14 | 600; 578; 576; 573; 573 |
+| At 30,000/s: transfer p50, ms | 154; 158; 164; 162; 164 | 295; 287; 274; 274; 274 |
+| Transfer p99, ms | 479; 549; 373; 934; 496 | 762; 754; 705; 1,196; 696 |
+| Read p99, ms | 109; 122; 86; 295; 109 | 84; 78; 70; 311; 47 |
+| Longest schedule lag, s | 1.1; 1.0; 0.6; 1.5; 0.7 | 2.3; 2.3; 1.9; 2.2; 2.2 |
+| CPU per transfer, µs | 593; 607; 600; 614; 616 | 598; 634; 614; 619; 604 |
+| Written per transfer, KB | 10.4; 10.2; 10.3; 10.2; 10.4 | 9.5; 9.5; 9.4; 9.4; 9.4 |
+| Memory, GiB | 33.6; 34.0; 33.6; 34.0; 33.6 | 36.5; 35.8; 36.2; 36.3; 35.9 |
+| Issuance of the receipts, s | 42; 43; 39; 46; 41 | 70; 52; 51; 54; 54 |
 
 ### Orders
 
@@ -140,6 +152,74 @@ They no longer wait for timers, but for the disk. In the five runs, 83, 83, 35, 
 
 - **The block interval** is 60% of the mean. It is 50 ms because a block has a fixed cost, and the machine is already 63% busy. A shorter one needs cheaper blocks and fewer deliveries.
 - **Eight syncs in sequence** lie on a sale's path, two in each block, and the next block cannot start during them. That makes the tail follow the disk. A window of blocks removes the second part.
+
+## The window of blocks and the partitions
+
+Commit `1ba643e3` alternated with `877c948` five times, on the same kind of machine. [performance.md](../docs/performance.md#the-commit-protocol) has each run. The median p99 was 672 ms
+against 1,163, which **misses** the target of half, and the later one of 150 ms. No operation failed, and no view changed.
+
+The ratio of 0.58 is no gain over the 0.66 of `e810723a`. The host's other load delayed three runs of `877c948` and two of this commit by more than 100 core-seconds, and so raised the median of `877c948`.
+In the other two pairs, `877c948` had its usual p99, 745 and 696 ms, and this commit had 672 and 606. **This commit is probably slower here than `e810723a`:** its three undisturbed runs had a p50 of 182 to 227 ms
+against 154 to 164, a p99 of 590 to 672 against a median of 496, and 3 GiB more memory. The two commits ran on different machines, and were not alternated.
+
+In the third pair, with 22% of the CPU time stolen during this commit's load, it carried 29,857/s at a p99 of 901 ms. `877c948` waited less for the host, and carried 25,750/s at 4,391 ms.
+
+### Orders
+
+This is the first run, which had the median p99. All 21,342 sampled orders were traced.
+
+| Phase | Orders, % | p50 | p99 | Mean | Mean of slowest 1% | Limit | Idle p50 |
+|---|---|---|---|---|---|---|---|
+| client | 100 | 3.8 | 10 | 3.9 | 4.3 | 0 | 0.1 |
+| source transit | 100 | 12 | 87 | 17 | 45 | 0.2 | 0.2 |
+| source pool | 100 | 22 | 87 | 24 | 39 | 0 | 0 |
+| source block | 100 | 19 | 134 | 30 | 83 | 0.6 | 2.3 |
+| reserve hold | 57 | 0.5 | 5 | 0.4 | 0.9 | 0 | 0 |
+| reserve transit | 57 | 29 | 141 | 19 | 73 | 0.1 | 0.1 |
+| reserve pool | 57 | 0 | 43 | 1.4 | 5.6 | 0 | 0 |
+| reserve block | 57 | 20 | 149 | 19 | 90 | 0.4 | 2.5 |
+| destination hold | 100 | 0.5 | 4.7 | 0.7 | 1.6 | 0 | 0 |
+| destination transit | 100 | 28 | 147 | 32 | 87 | 0.1 | 0.1 |
+| destination pool | 100 | 0 | 43 | 2.4 | 5.6 | 0 | 0 |
+| destination block | 100 | 19 | 141 | 31 | 92 | 0.6 | 2.6 |
+| register hold | 93 | 0.5 | 5.3 | 0.7 | 1.6 | 0 | 0.1 |
+| register transit | 93 | 25 | 136 | 28 | 83 | 0.1 | 0.1 |
+| register pool | 93 | 0 | 45 | 2.3 | 6.2 | 0 | 0 |
+| register block | 93 | 19 | 134 | 29 | 96 | 0.6 | 2.2 |
+| outcome | 100 | 2.3 | 57 | 5.6 | 24 | 0.2 | 0.3 |
+| **total** | 100 | **197** | **665** | **247** | **736** | **2.9** | **12** |
+
+The limit is counted as above. The mean is 85 times the limit, and the idle chain 4 times. The mean consists of:
+
+| Part | ms | Second run | Fifth run | `e810723a` | What it is |
+|---|---|---|---|---|---|
+| Transits and pools | 126 | 116 | 140 | 108 | The wait for each ledger's next block |
+| Blocks | 109 | 77 | 97 | 62 | About 19 ms each at the p50, against 14 at `e810723a` and 2 when idle |
+| The client, the outcome and the holds | 11 | 10 | 11 | 9 | |
+
+### Machine and replicas
+
+| | Computing, % | Kernel, % | Disk wait, % | Idle, % | Stolen, % | Sending, % | Disk busy, % | Mean sync, ms | Written MiB/s | Sent MiB/s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| First run | 52 | 12 | 16 | 20 | 0.3 | 5.6 | 89 | 5.1 | 313 | 206 |
+| Its worst 2 s | 46 | 12 | 32 | 11 | 0.2 | 6.9 | 94 | 11 | 310 | 148 |
+| Second run | 52 | 12 | 8.8 | 27 | 0.4 | 6 | 84 | 1.8 | 310 | 205 |
+| Third run | 43 | 10 | 9.6 | 16 | 22 | 11 | 94 | 4.8 | 262 | 186 |
+| Fourth run | 50 | 12 | 13 | 21 | 4.3 | 7.7 | 89 | 4.5 | 296 | 200 |
+| Fifth run | 54 | 12 | 10 | 23 | 0.5 | 5.9 | 83 | 3.5 | 285 | 198 |
+
+In the first run, the busiest leader computes for 58% of one thread's time, waits 36% for a core, and syncs for 12%. At the machine's 683 µs per transfer, 32 cores allow 47,000/s.
+
+### The slowest 1%
+
+In the four runs with little stolen time, they waited for the disk. 35, 53, 67 and 45% of them fell into the same 2 s, in which the mean sync took 10 to 16 ms. In the first run, each of their four blocks took 83 to 96 ms,
+and each transit between ledgers 73 to 87. In the third run, 66% fell into 2 s in which 28% of the CPU time was stolen.
+
+### What stands in the way
+
+- **The disk** is 83 to 94% busy, and a sale still has eight syncs in sequence. The window did not shorten the tail here: a block's p99 is 97 to 149 ms in the undisturbed runs, against 74 to 82 at `e810723a`.
+  The disk alone does not explain that, since the second run's mean sync of 1.8 ms is below the 2.4 of `e810723a`'s median run. The cause was not isolated.
+- **The wait for the next block** is half of the mean, and alone near the 150 ms that the p99 should have. The machine is 64% busy, so a shorter interval still needs cheaper blocks.
 
 ## How the report is measured
 
