@@ -82,3 +82,51 @@ Cluster D had 44 replica machines and 8 load machines, with IFMA. About ten of t
 | `4b29a69b` | 300,000 for 25 s | The same, and it did not keep up with the load. |
 
 The last row is the binary that had p99 762 ms on B, so the machines were the cause. We gave this cluster back without a long run.
+
+### Three more sets
+
+We then started three more clusters of 44 and 7 machines, in the hope of one like B. **That was a search for good machines, and it failed.** The table has every run.
+
+| Cluster | Commit | Offered/s | Result |
+|---|---|---|---|
+| E: no IFMA, round trip 4 ms; one replica of the busiest ledger lost up to 4 cores | `729419fc` | 300,000 for 20 s | At most 225,000/s; p99 9.7 s |
+| E | `4b29a69b` | 240,000 for 20 s, 12 million receipts | p50 475 ms, p99 1,917 |
+| E | `729419fc` | The same | p50 406 ms, p99 1,475 |
+| F: a typical machine lost 1.1 cores | `2ff8bec8` | 300,000 for 20 s | At most 293,000/s; p99 5.1 s |
+| F | `2ff8bec8` | 125,000, rising by 25,000 every 10 s | p99 909; 1,064; 1,114; 3,538; 6,750; 6,750 ms |
+| G: a typical machine lost 0.7 cores | `763bf8fe` | 180,000, rising by 40,000 | 86,000 to 158,000/s for 48 s, and about 210,000/s after a view change; p99 33 s |
+| G | `763bf8fe` | 100,000 for 125 s, with three leader faults | p50 240 ms, p99 1,393 |
+| G | `763bf8fe` | 60,000, rising by 30,000 | p99 589; 704; 696; 1,392; 2,621 ms |
+| G, in four sites | `763bf8fe` | The same | p99 630; 868; 999; 802; 2,228 ms |
+
+The one pair on E is the only comparison of the changes after `4b29a69b`, and favours them. So the long run has not been repeated with its two causes fixed.
+
+The first run on G shows a fault of ours. The busiest leader lost 3.9 cores, and its execute stage took 2.6 and 3.7 times as long as those of two followers. One follower suspected it from
+second 22 on. A view change needs two in the same second, and the others agreed only at second 48.
+
+### Four sites again
+
+Cluster H had 16 replica machines and 2 load machines, five of which lost over 2 cores. At `bf726b03`, with complete checks at a distance and the shorter interval, p50 fell from 415 to about 370 ms.
+A block still took 63 ms at the median, so **the partial checks were not its cause, or not the only one.** [performance.md](../docs/performance.md#four-sites) has the figures. The two runs are from different machines.
+
+### Power loss
+
+| Cluster | Build | Load | Result |
+|---|---|---|---|
+| C | `933543cf` | 10 ledgers, 40,000/s, two cuts | No violation in 2,068,002 saved orders; transfers resumed after 3 to 4 s |
+| C | The same without the sync in `syncActive` | One cut | No transfer finished after the cut. We did not keep the replicas' logs. |
+| H | `bf726b03` | 60,000/s, two cuts | No violation in the two generators' histories |
+| H | The same without that sync | One cut | All four replicas of ledgers 0, 7, 8 and 9 reported a damaged log at the same height, and no transfer finished. We read only each machine's last error. |
+
+The histories have no record of the cuts, so the checker did not test the isolation of faults.
+
+## Seeds
+
+At `729419fc`, 20,000 new honest seeds from 1,000,000 and 20,000 new dishonest ones from 1,100,000 passed with deep windows, and reached every counter. The rule that replaces a leader with slow execution came later.
+
+## What stands in the way
+
+1. **A slow leader is replaced late.** Suspicions should last as long as their evidence, or followers should compare their execute times with the leader's directly.
+2. **Two slow replicas of one ledger set the network's p99.** No leader change helps there. Less CPU time per transfer gives them slack, and the partitions cost 41 to 86% more than serial execution.
+3. **Large blocks are not pipelined within themselves.** The busiest ledger's take 60 to 100 ms each, and a sale can pass it more than once.
+4. **500,000/s needs a third less CPU time at the busiest ledger.** Compressed proposals and a shared archive encoding are not built.

@@ -196,3 +196,29 @@ event loop spent each second as follows, by a CPU profile of 15 s:
 Syncs took 0.4 ms each, so the last row is probably the wait for followers: the leader sends each block through a tunnel three times before they can check it.
 Overlapping blocks could recover at most that third, which gives about 145,000/s. Execution alone would stop at about 235,000/s, so 300,000/s also
 needs parallel execution. Neither is built. With 8 machines, the four that hold 39 ledgers are the limit, at 5 to 6 of their 8 cores.
+
+### Figures of that protocol that later runs replaced
+
+#### Power loss
+
+All 12 machines of that layout lost power at 30,000/s, with `buffered_io` and without the delays. Nothing was lost in twelve cuts, and the replicas were ready
+3 to 22 s after their start, without an operator. One cut, with 1 million receipts, had a recorded history: `tessera check` found no violation in
+1,863,500 saved orders.
+
+At commit `b15ba93`, p99 was below 1 s again 18 and 29 s after two cuts. The release needed 26 and 34 s on the same machines. **On a slower set of machines,
+the backlog barely drained:** the first cut took 33 s, the second's backlog remained when the third came 70 s later, and the slowest transfer took 129 s.
+
+#### More machines
+
+The busiest one, two or three ledgers have four 8-core machines each, without `shared_machine`. The other ledgers share the rest.
+Each run lasts 60 s, at commit `5212619`.
+
+| Replica machines | Rate/s | p99, ms | Next rate tried | p99, ms |
+|---|---|---|---|---|
+| 8 | 65,000 | 606; 1,343; 573 | 75,000 | 836; 9,830 |
+| 16 | 90,000 | 590; 324; 688 | 100,000 | 7,602 |
+| 24 | 90,000 | 324; 672; 6,357 | 102,000 | 15,598 |
+
+The target of 300,000/s is **missed**. From 16 machines on, the busiest ledger is the limit, because it distributes, checks and executes one block at a
+time. Its replicas then use at most 1.5 of their 8 cores. The limit also depends on its leader's machine. On 16 machines, 80,000, 90,000 and 100,000/s
+all built a backlog under the first leader, and the three runs at 90,000/s in the table had another.

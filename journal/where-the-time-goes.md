@@ -221,6 +221,45 @@ and each transit between ledgers 73 to 87. In the third run, 66% fell into 2 s i
   The disk alone does not explain that, since the second run's mean sync of 1.8 ms is below the 2.4 of `e810723a`'s median run. The cause was not isolated.
 - **The wait for the next block** is half of the mean, and alone near the 150 ms that the p99 should have. The machine is 64% busy, so a shorter interval still needs cheaper blocks.
 
+## Across machines, at 300,000/s
+
+This is the run of 30 s at `4b29a69b`, on 40 replica machines and 6 load machines of 8 cores. [The other runs](cluster-rate.md) had slower machines or no recording. All 143,387 sampled orders were traced.
+
+| Phase | Orders, % | p50 | p99 | Mean | Mean of slowest 1% |
+|---|---|---|---|---|---|
+| client | 100 | 3.5 | 32 | 4.3 | 4.1 |
+| source transit | 100 | 12 | 70 | 16 | 17 |
+| source pool | 100 | 24 | 95 | 27 | 34 |
+| source block | 100 | 32 | 167 | 49 | 62 |
+| reserve hold | 60 | 1.2 | 16 | 1.7 | 2.8 |
+| reserve transit | 60 | 15 | 175 | 14 | 93 |
+| reserve pool | 60 | 0.3 | 78 | 6.8 | 27 |
+| reserve block | 60 | 34 | 163 | 30 | 100 |
+| destination hold | 100 | 1.6 | 16 | 3.1 | 6.3 |
+| destination transit | 100 | 14 | 171 | 22 | 79 |
+| destination pool | 100 | 0.5 | 87 | 12 | 21 |
+| destination block | 100 | 36 | 166 | 52 | 74 |
+| register hold | 93 | 1.4 | 15 | 2.6 | 4.2 |
+| register transit | 93 | 14 | 179 | 20 | 113 |
+| register pool | 93 | 0.5 | 71 | 11 | 32 |
+| register block | 93 | 36 | 166 | 48 | 121 |
+| outcome | 100 | 13 | 100 | 19 | 55 |
+| **total** | 100 | **317** | **760** | **337** | **846** |
+
+The report's own limit of 0.7 ms is wrong here, because the hosts' clocks differ by more than a transit. By hand, 3.5 blocks of two round trips of 2 ms and two syncs of 0.4 ms, and 4.5 transits of 1 ms, give 21 ms.
+The mean is 16 times that: 179 ms in blocks, and 129 waiting for the next one. A block of the busiest ledger has about 2 MB, and is sent, checked and executed whole, one step after another.
+
+| | Computing, % | Kernel, % | Disk wait, % | Idle, % | Stolen, % | Mean sync, ms | Written MiB/s |
+|---|---|---|---|---|---|---|---|
+| The busiest leader's machine | 48 | 13 | 0.6 | 38 | 0.6 | 0.5 | 98 |
+| A load machine | 35 | 17 | 0 | 40 | 8.9 | | |
+| The least idle machine in the worst 2 s | 31 | 18 | 1.2 | 19 | 30 | 2.6 | 61 |
+
+A transfer took 495 µs of CPU time on all machines, tunnels included, so their cores allow 744,000/s. The busiest leader's machine allows about 480,000/s when new, and 400,000/s after 10 minutes. Its execute stage
+was 65% busy and its loop 37%, and it sent 179 MiB/s. Execution took 1.7 of its 4.4 cores, signatures 0.45 and the archive's encoder 0.43.
+
+The slowest 1% waited for a slower machine. Their largest excess was in transits to ledger 4, whose machines hold five ledgers, and one of which lost 30% of its time to the host.
+
 ## How the report is measured
 
 | Question | Choice | Rejected, and why |
