@@ -221,6 +221,18 @@ and each transit between ledgers 73 to 87. In the third run, 66% fell into 2 s i
   The disk alone does not explain that, since the second run's mean sync of 1.8 ms is below the 2.4 of `e810723a`'s median run. The cause was not isolated.
 - **The wait for the next block** is half of the mean, and alone near the 150 ms that the p99 should have. The machine is 64% busy, so a shorter interval still needs cheaper blocks.
 
+### The window's commit is slower on one machine
+
+`763bf8fe` alternated with `e810723a` on one 32-core machine, with 3 million receipts at 30,000/s for 20 s. The host's other load rose during the third round.
+
+| | `e810723a` | `763bf8fe` | The same without the extended attribute of each vote |
+|---|---|---|---|
+| p99, ms | 238; 244; 1,065 | 422; 311; 1,163 | 336; 639; 1,114 |
+| CPU per transfer, µs | 501; 488; 597 | 578; 541; 609 | 552; 604; 597 |
+
+**That is a regression of 11 to 15% in CPU time in the two quiet rounds, and we did not find its cause.** The attribute was a wrong guess. One more round, with 1.5 million receipts on the loaded host, had a p99 of
+393 ms at 613 µs for `e810723a`, 827 at 665 for `763bf8fe`, and 1,081 at 662 without the shorter interval of an idle machine. The window and the partitions were not turned off singly.
+
 ## Across machines, at 300,000/s
 
 This is the run of 30 s at `4b29a69b`, on 40 replica machines and 6 load machines of 8 cores. [The other runs](cluster-rate.md) had slower machines or no recording. All 143,387 sampled orders were traced.
