@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -97,6 +98,24 @@ func extractProfile(t *testing.T, archivePath string) profile {
 	return user
 }
 
+// findUnlistedPorts avoids the fixture's own ports, because a manifest may not list an address twice.
+func findUnlistedPorts(t *testing.T, network *devnet.Network, portCount int) int {
+	for {
+		basePort, err := devnet.FindFreePorts(portCount)
+		requireNoError(t, err)
+		hasListedPort := false
+		for _, ledger := range network.Manifest.Ledgers {
+			for _, replica := range ledger.Replicas {
+				port := int(netip.MustParseAddrPort(replica.Address).Port())
+				hasListedPort = hasListedPort || port >= basePort && port < basePort+portCount
+			}
+		}
+		if !hasListedPort {
+			return basePort
+		}
+	}
+}
+
 func prepareReleasedNetwork(t *testing.T, archivePath string) (profile, *devnet.Network) {
 	user := extractProfile(t, archivePath)
 	backup, err := os.Stat(user.joinPath("backup"))
@@ -112,8 +131,7 @@ func prepareReleasedNetwork(t *testing.T, archivePath string) (profile, *devnet.
 		user.runCommand("devnet", "adopt", "--yes")
 	}
 	ids := network.ListReplicas()
-	basePort, err := devnet.FindFreePorts(2 * len(ids))
-	requireNoError(t, err)
+	basePort := findUnlistedPorts(t, network, 2*len(ids))
 	formatAddress := func(offset int) string { return net.JoinHostPort(devnet.LoopbackHost, strconv.Itoa(basePort+offset)) }
 	for index, id := range ids {
 		user.runCommand("manifest", "set-address", formatAddress(2*index), "--ledger", fmt.Sprint(id.Ledger), "--replica", fmt.Sprint(id.Index))
