@@ -39,4 +39,10 @@ type ListCursor struct {
 	Window IDWindow `json:"window,omitzero"`
 	// Unavailable ledgers did not answer for an earlier part, and are not asked again.
 	Unavailable label.Set `json:"unavailable,omitzero"`
+	// Heights encodes the height of each ledger when the latest part was read.
+	Heights string `json:"heights,omitzero"`
+	// IsInexact reports that the parts so far may show both the inputs and the outputs of a merge or split, or neither.
+	IsInexact bool `json:"inexact,omitzero"`
+	// PartCount is the number of earlier parts.
+	PartCount uint32 `json:"parts,omitzero"`
 }

@@ -81,12 +81,13 @@ type HoldingsPart struct {
 // ListHoldingsPart is ListHoldings for the part at cursor, which has at most about maxCount receipts; 0 is no limit.
 // Holdings of up to maxCount receipts are one part. Each part shows its own point in time, so a receipt that is
 // held throughout is in exactly one part, but a merge or a split meanwhile can show both its inputs and its outputs, or neither.
+// From the first part for which that is possible, Cursor.IsInexact is set.
 func (c *Client) ListHoldingsPart(ctx context.Context, owner Owner, ledgers label.Set, cursor api.ListCursor, maxCount int) (HoldingsPart, error) {
 	if window := cursor.Window; maxCount < 0 || window.End != 0 && window.End <= window.Start {
 		return HoldingsPart{}, fmt.Errorf("%w: maxCount is %d and the cursor's window is %v, expected no negative count or empty window", ErrInvalidRequest, maxCount, window)
 	}
 	c.startFaultMonitor()
-	newSource := func(window *listing.Window) listing.Source[*message.ReceiptView] {
+	newSource := func(window *listing.Window) listing.PartSource[*message.ReceiptView] {
 		return holdingsSource{c, owner, window}
 	}
 	part := listing.ListPart(ctx, newSource, ledgers, cursor, maxCount)
@@ -111,7 +112,7 @@ func (c *Client) ListHoldingsPart(ctx context.Context, owner Owner, ledgers labe
 	return HoldingsPart{part.Values, part.Cursor, part.Next}, err
 }
 
-// holdingsSource implements listing.Source with the queries that an owner may make.
+// holdingsSource implements listing.PartSource with the queries that an owner may make.
 type holdingsSource struct {
 	*Client
 	owner  Owner
@@ -124,6 +125,17 @@ func (s holdingsSource) GetHeight(ctx context.Context, ledger label.LedgerID) (u
 
 func (s holdingsSource) SelectReceipt(ledger label.LedgerID, view *message.ReceiptView) (*message.ReceiptView, bool) {
 	return view, s.window.Contains(view.State.ID) && s.owner.selectsState(&view.State) && checkView(ledger, view) == nil
+}
+
+// AcquiresReceipt covers a receipt that was sold, split by its buyer and bought back, because the feed lacks that split.
+func (s holdingsSource) AcquiresReceipt(event *message.Event) bool {
+	return slices.ContainsFunc(event.Inputs, func(input message.SettledInput) bool {
+		prefix := input.OwnerPrefix
+		if s.owner.AsHolder {
+			prefix = input.HolderPrefix
+		}
+		return !bytes.HasPrefix(s.owner.PublicKey[:], prefix[:])
+	}) && slices.ContainsFunc(event.Receipts, func(view message.ReceiptView) bool { return s.owner.selectsState(&view.State) })
 }
 
 func (s holdingsSource) ReadEvents(ctx context.Context, ledger label.LedgerID, afterHeight, maxHeight uint64, visit func(uint64, *message.Event)) (uint64, error) {

@@ -38,7 +38,7 @@ Of the four deleted tests of the cache, the two about its bounds had a successor
 `reconcile` reads no window, and is unchanged.
 
 **Left open.** A dishonest ledger can claim too many receipts in each wide window and none in the narrow ones, so the list never ends. Refusing to shrink after an empty window
-would let any participant with 65,536 chosen IDs hide an honest ledger from a victim's list. `TestDishonestLedgerCannotProlongAList` is an expected failure.
+would let any participant with 65,536 chosen IDs hide an honest ledger from a victim's list. A [bisection](list-cursors.md#a-ledger-that-prolongs-a-list) has since fixed that.
 
 ## The order store
 

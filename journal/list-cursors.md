@@ -36,3 +36,31 @@ A list of several parts, or from several gateways, is no longer one moment: a me
 A receipt that turns suspect between two gateways' pages would move to a page that has passed. The cursor therefore has a hash of the suspect receipts, and expires if that changes.
 
 **Later.** The [independent check](independent-check-deployments.md) added `suspect_first` for long lists, and takes all totals from one listing.
+
+## A merge between two parts
+
+No list of parts can be exact from what replicas keep. Let part 1 show A, and let A and B merge into C before the part with B's ID is read. Listing C counts A twice, and
+omitting C loses B. So the list needs B as it was. But B's record is a tombstone, the merge's event has only B's ID and version, and the event that created B can be
+years old and pruned. Part 1 could not have kept B either, because it must not read the whole list.
+
+| Option | Result |
+|---|---|
+| Replicas keep old versions while a cursor is open | State for each reader at each replica, and a write for each transfer. A restart loses it. |
+| Look B up in the archive | It needs a history query for each consumed input, and one of the options below after pruning. |
+| Later pages retract earlier rows | Exact, but only for a client that applies the retractions. |
+| Fail with `cursor_expired` | An owner who splits a receipt every minute could never finish a long list. |
+| The cursor has the ledgers' heights, and the events since then set `inexact` (chosen) | A list without that mark is exact. The CLI's own check of the feed is gone. |
+
+All but the last were rejected by reasoning. Events that cannot be read also set the mark. So does a purchase, because the owner's feed lacks the split of a buyer who sells the
+outputs back. `tools/promisecheck` now requires an exact list unless it has the mark; before, it exempted every long list and every restart.
+
+## A ledger that prolongs a list
+
+A window used to shrink until it fitted, even if it was then empty. Its end is now bisected until the window has both at most a part's receipts and over 1/2,048 of them. If the two
+bounds come within 2^24 IDs, the ledger that claimed the most is unavailable: an honest one would need thousands of IDs there, at 2^40 hashes each. That takes at most 45 listings.
+A participant who crowds a wider window only causes a bisection. An honest ledger is blamed if a whole part's receipts leave during the search; the page then names it, or can be repeated.
+
+A ledger that really lists invented receipts looks like a large one, as it does in one listing. The cursor counts the parts, which ends such a list after 65,536 of them.
+
+`TestLaterPageFailsInsteadOfOmittingReceipts` first required the second page to fail, and accepted any later page once `suspect_first` had two passes. It again requires the second page,
+except for a receipt that turns suspect behind the cursor, which only the second pass can see.

@@ -57,7 +57,7 @@ func newHoldingsCommand(env *environment) *cobra.Command {
 			fmt.Fprintln(env.stderr, display.DescribeRetiredHoldings(s.client.Manifest(), retired))
 		}
 		if parts.isInexact {
-			fmt.Fprintln(env.stderr, "Receipts were merged or split during this long list, so its rows can show both inputs and outputs, or neither. --snapshot avoids that.")
+			fmt.Fprintln(env.stderr, "Receipts changed during this long list, so its rows can show both the inputs and the outputs of a merge or split, or neither. --snapshot avoids that.")
 		}
 		if parts.taintErr != nil {
 			env.printProgress("Warning: %v", parts.taintErr)

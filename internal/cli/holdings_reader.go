@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // maxHoldingsPartSize bounds the memory of a listing to about 300 MB.
@@ -28,7 +26,7 @@ type holdingsReader struct {
 	// maxPartSize is 0 for one part.
 	maxPartSize int
 
-	// isInexact is set after the last of several parts if a merge or split may have been counted twice or not at all.
+	// isInexact is set if a merge or split may have been counted twice or not at all.
 	isInexact         bool
 	unavailable       label.Set
 	isTaintUnverified bool
@@ -40,18 +38,7 @@ func (r *holdingsReader) readParts(ctx context.Context) iter.Seq2[[]*message.Rec
 	return func(yield func([]*message.ReceiptView, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		waitForPart := r.startPart(ctx, api.ListCursor{})
-		var feedStart client.FeedCursor
-		if first, _ := waitForPart(); first.Next != nil { // It is read again, so that the feed covers it.
-			var err error
-			feedStart, err = r.getFeedEnd(ctx, first.Cursor.Unavailable)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			waitForPart = r.startPart(ctx, first.Cursor)
-		}
-		for waitForPart != nil {
+		for waitForPart := r.startPart(ctx, api.ListCursor{}); waitForPart != nil; {
 			part, err := waitForPart()
 			waitForPart = nil
 			if part.Next != nil {
@@ -61,12 +48,11 @@ func (r *holdingsReader) readParts(ctx context.Context) iter.Seq2[[]*message.Rec
 				r.taintErr, err = err, nil
 			}
 			r.isTaintUnverified = r.isTaintUnverified || r.taintErr != nil || display.HasUnverifiedTaint(part.Receipts)
-			r.unavailable = part.Cursor.Unavailable
+			r.unavailable, r.isInexact = part.Cursor.Unavailable, part.Cursor.IsInexact
 			if !yield(part.Receipts, err) {
 				return
 			}
 		}
-		r.isInexact = feedStart != nil && r.mayHaveReplacedIDs(ctx, feedStart)
 	}
 }
 
@@ -92,37 +78,6 @@ func (r *holdingsReader) completeFields(fields map[string]any) map[string]any {
 		fields["taint_unverified"] = true
 	}
 	return fields
-}
-
-// getFeedEnd omits the ledgers that have not answered.
-func (r *holdingsReader) getFeedEnd(ctx context.Context, unavailable label.Set) (client.FeedCursor, error) {
-	ctx, cancel := context.WithTimeout(ctx, r.timeout)
-	defer cancel()
-	return r.client.GetFeedEnd(ctx, r.ledgers.Subtract(unavailable))
-}
-
-// mayHaveReplacedIDs reports whether the feed after cursor has a receipt that replaces others, or cannot be read.
-func (r *holdingsReader) mayHaveReplacedIDs(ctx context.Context, cursor client.FeedCursor) bool {
-	ctx, cancel := context.WithTimeout(ctx, r.timeout)
-	defer cancel()
-	for {
-		page, err := r.client.ReadFeed(ctx, r.owner, r.ledgers.Subtract(r.unavailable), cursor)
-		if err != nil || !page.Unavailable.IsEmpty() || slices.ContainsFunc(page.Events, replacesIDs) {
-			return true
-		}
-		if !page.HasMore {
-			return false
-		}
-		cursor = page.Next
-	}
-}
-
-func replacesIDs(event client.Event) bool {
-	inputIDs := map[receipt.ID]bool{}
-	for _, input := range event.Details.Inputs {
-		inputIDs[input.ID] = true
-	}
-	return len(inputIDs) > 0 && slices.ContainsFunc(event.Details.Receipts, func(view message.ReceiptView) bool { return !inputIDs[view.State.ID] })
 }
 
 // sumHoldings returns the totals of one listing.

@@ -109,8 +109,8 @@ type call struct {
 	Unavailable label.Set             `json:",omitzero"`
 	HasMore     bool                  `json:",omitzero"`
 	DependsOn   label.Set             `json:",omitzero"`
-	// IsReadInParts reports a long list, or one whose gateway has restarted between its pages. It can miss or repeat the metal of a merge or split.
-	IsReadInParts bool `json:",omitzero"`
+	// IsInexact is set if a list says that it can miss or repeat the metal of a merge or split.
+	IsInexact bool `json:",omitzero"`
 	// RegisteredBy has the issuers whose certificates a saved order has. Only the SDK reports them.
 	RegisteredBy label.Set `json:",omitzero"`
 	// Height is that of the block that saved the order. Only the SDK reports it.

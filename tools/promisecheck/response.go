@@ -33,7 +33,7 @@ type response struct {
 	Pruned                 label.Set `json:"pruned_ledgers"`
 	Unavailable            label.Set `json:"unavailable_ledgers"`
 	Failures               []struct{ Ledger label.LedgerID }
-	ReceiptCount           *int   `json:"receipt_count"`
+	IsInexact              bool   `json:"inexact"`
 	NextCursor             string `json:"next_cursor"`
 	HasMore                bool   `json:"has_more"`
 	IsTaintUnverified      bool   `json:"taint_unverified"`
@@ -160,7 +160,7 @@ func decodeResponse(content []byte, recorded *call) error {
 	}
 	recorded.Unavailable, recorded.IsPruned = decoded.Unavailable, !decoded.Pruned.IsEmpty()
 	recorded.Balances, recorded.Incidents, recorded.IsTaintUnverified = decoded.Balances, decoded.Incidents, decoded.IsTaintUnverified
-	recorded.IsReadInParts = recorded.Kind == callExposure && recorded.Interface == viaGateway && decoded.ReceiptCount == nil
+	recorded.IsInexact = decoded.IsInexact
 	recorded.nextCursor, recorded.HasMore = decoded.NextCursor, decoded.HasMore
 	return nil
 }

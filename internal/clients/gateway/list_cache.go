@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/label"
 )
 
 const (
@@ -16,7 +17,8 @@ const (
 
 type listCacheKey struct {
 	id, path, query, tokenName string
-	part                       api.ListCursor
+	window                     api.IDWindow
+	unavailable                label.Set
 }
 
 // listCache keeps the part of each list that a client is paging through. A miss only costs the time to read it again.

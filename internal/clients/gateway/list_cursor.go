@@ -89,7 +89,7 @@ func copyListParameters(target, source url.Values) {
 
 // getCacheKey has everything that selects the part at the cursor, and the token, so a forged cursor gets nobody else's list.
 func (r *listRequest) getCacheKey() listCacheKey {
-	return listCacheKey{r.cursor.ID, r.URL.Path, r.cursor.Query, getCall(r.Request).tokenName, r.cursor.Part}
+	return listCacheKey{r.cursor.ID, r.URL.Path, r.cursor.Query, getCall(r.Request).tokenName, r.cursor.Part.Window, r.cursor.Part.Unavailable}
 }
 
 // checkSameLedgers keeps a later page from omitting a ledger that the first page did not name as unavailable.

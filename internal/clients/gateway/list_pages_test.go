@@ -22,6 +22,7 @@ type testPage struct {
 	Events       []json.RawMessage
 	ReceiptCount *int   `json:"receipt_count"`
 	NextCursor   string `json:"next_cursor"`
+	Inexact      bool
 }
 
 func newFixtureWithPartSize(t *testing.T, sdk *client.Client, profile identity.Profile, partSize int) *fixture {
@@ -44,7 +45,7 @@ func (f *fixture) getPage(target string) (listed testPage) {
 }
 
 // listInTurn gets each page from the next of gateways, and calls betweenPages after each.
-func listInTurn(gateways []*fixture, target string, betweenPages func(index int)) (items []string) {
+func listInTurn(gateways []*fixture, target string, betweenPages func(index int)) (items []string, isInexact bool) {
 	for index, cursor := 0, ""; index == 0 || cursor != ""; index++ {
 		listed := gateways[index%len(gateways)].getPage(target + "&cursor=" + cursor)
 		for _, found := range listed.Receipts {
@@ -53,10 +54,10 @@ func listInTurn(gateways []*fixture, target string, betweenPages func(index int)
 		for _, event := range listed.Events {
 			items = append(items, string(event))
 		}
-		cursor = listed.NextCursor
+		cursor, isInexact = listed.NextCursor, listed.Inexact
 		betweenPages(index)
 	}
-	return items
+	return items, isInexact
 }
 
 func TestGatewaysServeListsInTurn(t *testing.T) {
@@ -88,9 +89,9 @@ func TestGatewaysServeListsInTurn(t *testing.T) {
 	for _, path := range []string{"owners/alice/holdings", "ledgers/0/exposure"} {
 		for _, gateways := range [][]*fixture{{whole, small}, {small, whole}, {small, newFixtureWithPartSize(t, sdk, profile, 30)}} {
 			// The last receipt of a page moves, or the first of the next.
-			listed := listInTurn(gateways, path+"?limit=17", func(index int) { moveReceipt(ids[min(17*index+16+index%2, receiptCount-1)]) })
-			if !slices.Equal(listed, ids) {
-				t.Errorf("%s has the receipts %v, expected %v", path, listed, ids)
+			listed, isInexact := listInTurn(gateways, path+"?limit=17", func(index int) { moveReceipt(ids[min(17*index+16+index%2, receiptCount-1)]) })
+			if !slices.Equal(listed, ids) || isInexact {
+				t.Errorf("%s has the receipts %v and inexact=%t, expected exactly %v", path, listed, isInexact, ids)
 			}
 		}
 		short, long, summed := whole.getPage(path).ReceiptCount, small.getPage(path).ReceiptCount, small.getPage(path+"?totals=true").ReceiptCount
@@ -99,7 +100,8 @@ func TestGatewaysServeListsInTurn(t *testing.T) {
 		}
 	}
 	history := "receipts/" + ids[16] + "/history?limit="
-	if listed, expected := listInTurn([]*fixture{whole, small}, history+"3", func(int) {}), listInTurn([]*fixture{whole}, history+"1000", func(int) {}); len(listed) < 4 || !slices.Equal(listed, expected) {
+	listed, _ := listInTurn([]*fixture{whole, small}, history+"3", func(int) {})
+	if expected, _ := listInTurn([]*fixture{whole}, history+"1000", func(int) {}); len(listed) < 4 || !slices.Equal(listed, expected) {
 		t.Errorf("the history has the events %v, expected %v", listed, expected)
 	}
 	for _, id := range ids[:3] {
@@ -108,6 +110,46 @@ func TestGatewaysServeListsInTurn(t *testing.T) {
 	first := whole.getPage("owners/alice/holdings?ledger=1&limit=1")
 	if rest, all := small.getPage("owners/alice/holdings?cursor="+first.NextCursor), whole.getPage("owners/alice/holdings?ledger=1"); !slices.Equal(rest.Receipts, all.Receipts[1:]) {
 		t.Errorf("the second page of ledger 1 has %v, expected %v", rest.Receipts, all.Receipts[1:])
+	}
+	checkInexactLists(whole, small, ids)
+}
+
+// checkInexactLists replaces some of ids, the receipts of alice, during lists.
+func checkInexactLists(whole, small *fixture, ids []string) {
+	_, err := whole.wallet.Profile.CreateKey("bob")
+	requireNoError(whole.t, err)
+	takeID := func() (id string) {
+		id, ids = ids[0], ids[1:]
+		return id
+	}
+	split := func(id string) string {
+		return whole.postOperation("split", "", fmt.Sprintf(`"receipt": %q, "quantities": ["1kg"]`, id), "SAVED").Receipts[0].ID
+	}
+	sell := func(id, seller, buyer string) string {
+		whole.postOperation("transfer", "", fmt.Sprintf(`"receipts": [%q], "from_owner": %q, "to_owner": %q, "to_ledger": 0`, id, seller, buyer), "SAVED")
+		return id
+	}
+	for name, test := range map[string]struct {
+		gateways       []*fixture
+		change         func()
+		expectsInexact bool
+	}{
+		"split in a cached list":        {[]*fixture{whole}, func() { split(takeID()) }, false},
+		"split in a long list":          {[]*fixture{small}, func() { split(takeID()) }, true},
+		"split before a second gateway": {[]*fixture{whole, small, whole}, func() { split(takeID()) }, true},
+		"sale":                          {[]*fixture{small}, func() { sell(takeID(), "alice", "bob") }, false},
+		"split by another owner":        {[]*fixture{small}, func() { sell(split(sell(takeID(), "alice", "bob")), "bob", "alice") }, true},
+	} {
+		for _, path := range []string{"owners/alice/holdings?suspect_first=true&", "ledgers/0/exposure?"} {
+			_, isInexact := listInTurn(test.gateways, path+"limit=50", func(index int) {
+				if index == 0 {
+					test.change()
+				}
+			})
+			if isInexact != test.expectsInexact {
+				whole.t.Errorf("%s: %s ends with inexact=%t, expected %t", name, path, isInexact, test.expectsInexact)
+			}
+		}
 	}
 }
 

@@ -923,10 +923,14 @@ components:
         suspect_quantity: {$ref: "#/components/schemas/Milligrams"}
         locked_quantity: {$ref: "#/components/schemas/Milligrams"}
         frozen_quantity: {$ref: "#/components/schemas/Milligrams"}
+    Inexact:
+      type: boolean
+      description: The pages so far can show both the inputs and the outputs of a merge or split, or neither. Once set, it is set up to the last page.
     HoldingsPage:
       type: object
-      required: [receipts, unavailable_ledgers, taint_unverified, next_cursor]
+      required: [receipts, unavailable_ledgers, taint_unverified, inexact, next_cursor]
       properties:
+        inexact: {$ref: "#/components/schemas/Inexact"}
         receipt_count: {type: integer, description: "The count of all pages. A long list has it and the totals only with the parameter totals."}
         totals_by_kind: {type: array, description: The totals of all pages., items: {$ref: "#/components/schemas/KindTotal"}}
         ledgers: {$ref: "#/components/schemas/Ledgers"}
@@ -1169,8 +1173,9 @@ components:
       description: Present if a forgery shares the ID at this ledger. With the parameter `ledger`, it selects this record in place of the ID.
     ExposurePage:
       type: object
-      required: [ledger, receipts, failures, next_cursor]
+      required: [ledger, receipts, failures, inexact, next_cursor]
       properties:
+        inexact: {$ref: "#/components/schemas/Inexact"}
         ledger: {$ref: "#/components/schemas/Ledger"}
         receipt_count: {type: integer, description: "The count of all pages. A long list has it and the totals only with the parameter totals."}
         totals_by_kind: {type: array, items: {$ref: "#/components/schemas/ExposureTotal"}}

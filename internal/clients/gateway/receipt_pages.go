@@ -57,7 +57,7 @@ func (p *receiptPager[T]) getPage() (items []T, fields map[string]any, err error
 	var part *receiptPart[T]
 	hasNext, isFull := true, false
 	for partCount := 0; hasNext && !isFull && partCount < maxPartsPerPage; {
-		if part == nil || part.cursor != p.cursor.Part {
+		if part == nil || part.cursor.Window != p.cursor.Part.Window {
 			part, err = p.getPart()
 			if err != nil {
 				return nil, nil, err
@@ -80,10 +80,11 @@ func (p *receiptPager[T]) getPage() (items []T, fields map[string]any, err error
 			return nil, nil, err
 		}
 	}
+	fields["inexact"] = p.cursor.Part.IsInexact
 	var cached any
 	if hasNext {
 		fields["next_cursor"] = encodeCursor(p.cursor)
-		if part.cursor == p.cursor.Part {
+		if part.cursor.Window == p.cursor.Part.Window {
 			cached = part
 		}
 	}
@@ -107,8 +108,14 @@ func (p *receiptPager[T]) getPart() (*receiptPart[T], error) {
 			maps.Copy(part.fields, p.sumItems(part.items))
 		}
 	}
-	p.cursor.Part = part.cursor
+	p.setPartCursor(part.cursor)
 	return part, nil
+}
+
+// setPartCursor keeps IsInexact, because a cached part can be older than one that another gateway has served.
+func (p *receiptPager[T]) setPartCursor(cursor api.ListCursor) {
+	cursor.IsInexact = cursor.IsInexact || p.cursor.Part.IsInexact
+	p.cursor.Part = cursor
 }
 
 // loadPart fails if a further ledger does not answer, unless mayOmitLedgers.

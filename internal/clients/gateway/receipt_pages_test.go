@@ -127,15 +127,17 @@ func TestLaterPageFailsInsteadOfOmittingReceipts(t *testing.T) {
 	for name, test := range map[string]struct {
 		change   func(*fakeList)
 		expected error
+		// maxListedCount is 1 if the second page must fail. A change of the suspect receipts shows only in the second pass.
+		maxListedCount int
 	}{
-		"a receipt turns suspect":  {func(list *fakeList) { list.suspectIDs = []byte{1, 2} }, errCursorExpired},
-		"a dispute ends":           {func(list *fakeList) { list.suspectIDs = nil }, errCursorExpired},
-		"a copy passes the cursor": {func(list *fakeList) { list.items[2][1] = 0 }, errCursorExpired},
-		"a ledger fails":           {func(list *fakeList) { list.unavailable.Add(1) }, client.ErrUnavailable},
+		"a receipt turns suspect":  {func(list *fakeList) { list.suspectIDs = []byte{1, 2} }, errCursorExpired, 2},
+		"a dispute ends":           {func(list *fakeList) { list.suspectIDs = nil }, errCursorExpired, 1},
+		"a copy passes the cursor": {func(list *fakeList) { list.items[2][1] = 0 }, errCursorExpired, 1},
+		"a ledger fails":           {func(list *fakeList) { list.unavailable.Add(1) }, client.ErrUnavailable, 1},
 	} {
 		for _, partSize := range []int{1, 4} {
 			list := fakeList{items: [][2]byte{{1, 0}, {2, 1}, {2, 2}, {3, 1}}, suspectIDs: []byte{2}, partSize: partSize}
-			if listed, err := list.listPages(1, test.change); !errors.Is(err, test.expected) {
+			if listed, err := list.listPages(1, test.change); !errors.Is(err, test.expected) || len(listed) > test.maxListedCount {
 				t.Errorf("%s, part size %d: the items are %v with error %v, expected %v", name, partSize, listed, err, test.expected)
 			}
 		}

@@ -78,12 +78,12 @@ func (p *receiptPager[T]) takeItems(remaining, items []T) (_ []T, isFull bool, _
 func (p *receiptPager[T]) leavePart(part *receiptPart[T]) (hasNext bool, _ error) {
 	switch cursor := &p.cursor; {
 	case part.next != nil:
-		cursor.Part = *part.next
+		p.setPartCursor(*part.next)
 		if cursor.After != nil && part.cursor.Window.Contains(cursor.After.ID) { // A part that is read again can end before it.
 			cursor.After = nil
 		}
 	case cursor.IsSuspectPass:
-		cursor.Part, cursor.After, cursor.IsSuspectPass = api.ListCursor{Unavailable: part.cursor.Unavailable}, nil, false
+		cursor.Part.Window, cursor.Part.PartCount, cursor.After, cursor.IsSuspectPass = api.IDWindow{}, 0, nil, false
 	case cursor.SuspectHash != 0:
 		return false, fmt.Errorf("%w: the suspect receipts have changed", errCursorExpired)
 	default:

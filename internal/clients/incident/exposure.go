@@ -110,7 +110,7 @@ func MeasureExposure(ctx context.Context, c *client.Client, ledger label.LedgerI
 // MeasureExposurePart returns the part at cursor, as listing.ListPart does, without totals.
 func MeasureExposurePart(ctx context.Context, c *client.Client, ledger label.LedgerID, controllers label.Set, cursor api.ListCursor, maxCount int,
 ) (_ Exposure, current api.ListCursor, next *api.ListCursor) {
-	part := listing.ListPart(ctx, func(window *listing.Window) listing.Source[*ExposedReceipt] {
+	part := listing.ListPart(ctx, func(window *listing.Window) listing.PartSource[*ExposedReceipt] {
 		return &exposureSource{ledgerClient: c, ledger: ledger, window: window}
 	}, controllers, cursor, maxCount)
 	exposure := Exposure{Ledger: ledger, Receipts: make([]ExposedReceipt, len(part.Values)), Failures: listFailures(part.Errors), scannedCount: controllers.Len()}

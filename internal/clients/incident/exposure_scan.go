@@ -23,7 +23,7 @@ import (
 // maxReplicaLag is how long a scan waits for a replica to commit a block that others have.
 const maxReplicaLag = 500 * time.Millisecond
 
-// exposureSource implements listing.Source for the receipts whose labels name ledger.
+// exposureSource implements listing.PartSource for the receipts whose labels name ledger.
 type exposureSource struct {
 	ledgerClient
 	ledger label.LedgerID
@@ -56,6 +56,9 @@ func (s *exposureSource) SelectReceipt(controller label.LedgerID, view *message.
 		controller, view.Status.String(), listing.ComputeSlotKey(view), listing.ComputeVariant(state), termsform.NewTerms(state.Terms), warrant,
 	}, true
 }
+
+// AcquiresReceipt returns false because ReadEvents visits all events.
+func (*exposureSource) AcquiresReceipt(*message.Event) bool { return false }
 
 func (s *exposureSource) GetHeight(ctx context.Context, controller label.LedgerID) (uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)

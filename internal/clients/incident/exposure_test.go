@@ -180,7 +180,7 @@ func TestInventedReceiptsOfOneReplicaDoNotShortenAPart(t *testing.T) {
 			}
 		}}
 		ledgers.records[issuerLedger] = []message.ReceiptView{newView(1, issuerLedger, message.StatusActive)}
-		part := listing.ListPart(t.Context(), func(window *listing.Window) listing.Source[*ExposedReceipt] {
+		part := listing.ListPart(t.Context(), func(window *listing.Window) listing.PartSource[*ExposedReceipt] {
 			return &exposureSource{window: window, ledgerClient: ledgers}
 		}, label.NewSet(issuerLedger), api.ListCursor{}, maxCount)
 		if err := errors.Join(part.Errors...); err != nil || len(part.Values) != 1 || part.Next != nil {

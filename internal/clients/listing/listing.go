@@ -53,10 +53,18 @@ type listing[T any] struct {
 // ListReceipts returns the selected receipts on ledgers, ordered by ID, and the
 // error of each ledger whose part may be incomplete, indexed by ledger.
 func ListReceipts[T any](ctx context.Context, source Source[T], ledgers label.Set) ([]T, []error) {
+	return newListing(source, ledgers).listReceipts(ctx)
+}
+
+func newListing[T any](source Source[T], ledgers label.Set) *listing[T] {
 	l := &listing[T]{source: source, scans: map[label.LedgerID]*ledgerScan[T]{}}
 	for ledger := range ledgers.All() {
 		l.scans[ledger] = &ledgerScan[T]{source: source, ledger: ledger, changes: map[message.ReceiptVersion]*change[T]{}}
 	}
+	return l
+}
+
+func (l *listing[T]) listReceipts(ctx context.Context) ([]T, []error) {
 	// The events start before any scanHeight is read, so they include the
 	// consumption of each version that is created after a scanHeight.
 	l.readStartHeights(ctx)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -16,10 +17,16 @@ import (
 // A long list is read in parts, each of which is the listing of a window of IDs. A receipt
 // keeps its ID when it moves, so it belongs to one part (journal/list-cursors.md).
 const (
-	// maxWidthFactor is how much a window with too many receipts shrinks, and how much the one after a sparse window grows at most.
+	// maxWidthFactor is how much a window with too many receipts shrinks at first, and how much the one after a sparse window grows at most.
 	maxWidthFactor = 1024
-	// minWindowWidth ends the shrinking. Finding one ID in such a window takes 2^40 hashes.
+	// minWindowWidth ends the search for a window's end. Finding one ID in such a window takes 2^40 hashes.
 	minWindowWidth = 1 << 24
+	// A window that had to shrink keeps over 1/sparseFillDivisor of a part's receipts, so a ledger must list the receipts that it claims.
+	sparseFillDivisor = 2 * maxWidthFactor
+	// minPartCapacity has room for the copies of an ID, and for a receipt that both ledgers of its transfer report.
+	minPartCapacity = 8
+	// maxListCapacity bounds the capacity of all parts of a list. It is four times the receipts of the largest ledger.
+	maxListCapacity = 1 << 32
 	// partFillDivisor leaves room for a window with more receipts than the last one suggests.
 	partFillDivisor = 2
 	// A ledger with 1/sampledCountDivisor of a part's receipts is sampled. One that seems to have sampleMargin parts ends the listing early.
@@ -52,13 +59,9 @@ func WithReservation(ctx context.Context, reserve func(receiptCount int) error) 
 
 // AddReceipts counts the receipts that an honest replica of ledger has reported in one range. ScanRange must return its error.
 func (w *Window) AddReceipts(ctx context.Context, ledger label.LedgerID, count int) error {
-	totalCount, ledgerCount := w.totalCount.Add(int64(count)), w.ledgerCounts[ledger].Add(int64(count))
-	switch canShrink := w.Width() > minWindowWidth; {
-	case w.maxCount == 0:
-	case canShrink && totalCount > w.maxCount:
+	w.ledgerCounts[ledger].Add(int64(count))
+	if totalCount := w.totalCount.Add(int64(count)); w.maxCount != 0 && totalCount > w.maxCount {
 		return errWindowTooLarge
-	case ledgerCount > w.maxCount:
-		return ErrLimitExceeded
 	}
 	if reserve, hasReservation := ctx.Value(reservationKey{}).(func(int) error); hasReservation {
 		return reserve(count)
@@ -97,31 +100,82 @@ type Part[T any] struct {
 }
 
 // ListPart returns the part at cursor, with at most about maxCount receipts. With a maxCount of 0 it has the whole window.
-func ListPart[T any](ctx context.Context, newSource func(*Window) Source[T], ledgers label.Set, cursor api.ListCursor, maxCount int) Part[T] {
+func ListPart[T any](ctx context.Context, newSource func(*Window) PartSource[T], ledgers label.Set, cursor api.ListCursor, maxCount int) Part[T] {
+	if maxCount != 0 {
+		maxCount = max(maxCount, minPartCapacity)
+	}
 	part := Part[T]{Cursor: cursor, Errors: make([]error, label.MaxLedgers)}
 	for ledger := range ledgers.Intersect(cursor.Unavailable).All() {
 		part.Errors[ledger] = ErrSkipped
 	}
-	for {
-		window := &Window{IDWindow: part.Cursor.Window, maxCount: int64(maxCount)}
-		values, errs := ListReceipts(ctx, newSource(window), ledgers.Subtract(part.Cursor.Unavailable))
+	search := windowSearch{window: cursor.Window, canShrink: uint64(cursor.PartCount)*uint64(maxCount) < maxListCapacity}
+	if !search.canShrink {
+		search.window.End = 0
+	}
+	for initial := search; ; {
+		window := &Window{IDWindow: search.window, maxCount: int64(maxCount)}
+		source := newSource(window)
+		l := newListing(source, ledgers.Subtract(part.Cursor.Unavailable))
+		values, errs := l.listReceipts(ctx)
+		hasFailure := false
 		for ledger, err := range errs {
 			if err != nil && !errors.Is(err, errWindowTooLarge) {
-				part.Errors[ledger] = err
-				part.Cursor.Unavailable.Add(label.LedgerID(ledger))
+				part.addFailure(label.LedgerID(ledger), err)
+				hasFailure = true
 			}
 		}
-		if isTooLarge(errs) {
-			part.Cursor.Window = newIDWindow(window.Start, float64(window.Width())/maxWidthFactor)
-			continue
+		switch isSparse := len(values) <= maxCount/sparseFillDivisor; {
+		case hasFailure && search != initial: // The excess may have been that ledger's.
+			search = initial
+		case !isTooLarge(errs) && (search == initial || !isSparse):
+			part.Values, part.Cursor.Window = values, window.IDWindow
+			l.updateExactness(ctx, source, &part.Cursor)
+			if window.End != 0 && !ledgers.IsSubsetOf(part.Cursor.Unavailable) {
+				factor := min(float64(cmp.Or(maxCount, math.MaxInt))/partFillDivisor/float64(len(values)), maxWidthFactor)
+				part.Next = new(part.Cursor)
+				part.Next.Window, part.Next.PartCount = newIDWindow(window.End, factor*float64(window.Width())), cursor.PartCount+1
+			}
+			return part
+		case !search.moveEnd(window, isTooLarge(errs)):
+			part.addFailure(search.largestLedger, fmt.Errorf("%w: ledger %d claims more receipts than it lists, or than a list can have", ErrLimitExceeded, search.largestLedger))
+			search = initial
 		}
-		part.Values = values
-		if window.End != 0 && !ledgers.IsSubsetOf(part.Cursor.Unavailable) {
-			factor := min(float64(cmp.Or(maxCount, math.MaxInt))/partFillDivisor/float64(max(len(values), 1)), maxWidthFactor)
-			part.Next = &api.ListCursor{Window: newIDWindow(window.End, factor*float64(window.Width())), Unavailable: part.Cursor.Unavailable}
-		}
-		return part
 	}
+}
+
+func (p *Part[T]) addFailure(ledger label.LedgerID, err error) {
+	p.Errors[ledger] = err
+	p.Cursor.Unavailable.Add(ledger)
+}
+
+// windowSearch bisects the end of a window, between one with almost no receipts and one with too many.
+type windowSearch struct {
+	window                      api.IDWindow
+	canShrink                   bool
+	sparseWidth, excessiveWidth uint64
+	// largestLedger has reported the most receipts within excessiveWidth.
+	largestLedger label.LedgerID
+}
+
+// moveEnd returns false if the bounds have met. No honest ledger has a part's receipts between those.
+func (s *windowSearch) moveEnd(listed *Window, isExcessive bool) bool {
+	if isExcessive {
+		s.excessiveWidth = listed.Width()
+		for ledger := range listed.ledgerCounts {
+			if listed.ledgerCounts[ledger].Load() > listed.ledgerCounts[s.largestLedger].Load() {
+				s.largestLedger = label.LedgerID(ledger)
+			}
+		}
+	} else {
+		s.sparseWidth = listed.Width()
+	}
+	gap := s.excessiveWidth - s.sparseWidth
+	if s.sparseWidth == 0 {
+		s.window.End = s.window.Start + max(gap/maxWidthFactor, minWindowWidth)
+	} else {
+		s.window.End = s.window.Start + s.sparseWidth + gap/2
+	}
+	return s.canShrink && gap > minWindowWidth
 }
 
 func isTooLarge(errs []error) bool {

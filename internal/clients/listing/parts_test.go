@@ -3,13 +3,13 @@ package listing
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/api"
-	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -17,9 +17,9 @@ import (
 
 // idleLedgers has ids at ledger 0. Ledger 1 is dishonest, and reports too many receipts in any window.
 type idleLedgers struct {
-	Source[receipt.ID] // An idle ledger has no events.
-	ids                []receipt.ID
-	window             *Window
+	PartSource[receipt.ID] // An idle ledger has no events.
+	ids                    []receipt.ID
+	window                 *Window
 }
 
 func (idleLedgers) GetHeight(context.Context, label.LedgerID) (uint64, error) { return 1, nil }
@@ -53,7 +53,7 @@ func TestPartsAreBoundedAndHaveEachReceiptOnce(t *testing.T) {
 	}
 	ids = append(ids, receipt.ID{}, receipt.ID(bytes.Repeat([]byte{0xff}, len(receipt.ID{}))))
 	slices.SortFunc(ids, func(a, b receipt.ID) int { return bytes.Compare(a[:], b[:]) })
-	newSource := func(window *Window) Source[receipt.ID] { return idleLedgers{ids: ids, window: window} }
+	newSource := func(window *Window) PartSource[receipt.ID] { return idleLedgers{ids: ids, window: window} }
 	for _, ledgers := range []label.Set{label.NewSet(0), label.NewSet(0, 1)} {
 		var listed []receipt.ID
 		for index, cursor := 0, new(api.ListCursor); cursor != nil; index++ {
@@ -69,25 +69,75 @@ func TestPartsAreBoundedAndHaveEachReceiptOnce(t *testing.T) {
 	}
 }
 
-// evasiveLedger reports too many receipts in each window that can shrink, and none in the others.
-type evasiveLedger struct{ idleLedgers }
+// evasiveLedgers are idleLedgers, but ledger 1 reports too many receipts in each window wider
+// than maxWidth. In the others it claims claimedCount receipts, and lists inventedCount.
+type evasiveLedgers struct {
+	idleLedgers
+	maxWidth                    uint64
+	claimedCount, inventedCount int
+}
 
-func (l evasiveLedger) ScanRange(ctx context.Context, ledger label.LedgerID, _ uint64, _ uint32, _ func(*message.ReceiptView)) (bool, error) {
-	if l.window.Width() > minWindowWidth {
-		return true, l.window.AddReceipts(ctx, ledger, 1<<20)
+func (l evasiveLedgers) ScanRange(ctx context.Context, ledger label.LedgerID, _ uint64, _ uint32, visit func(*message.ReceiptView)) (bool, error) {
+	if ledger == 0 || l.window.Width() > l.maxWidth {
+		return l.idleLedgers.ScanRange(ctx, ledger, 0, 0, visit)
 	}
-	return true, nil
+	for index := range l.inventedCount {
+		id := receipt.ID{15: byte(index)}
+		binary.BigEndian.PutUint64(id[:], l.window.Start)
+		visit(&message.ReceiptView{Status: message.StatusActive, State: receipt.State{ID: id}})
+	}
+	return true, l.window.AddReceipts(ctx, ledger, l.claimedCount)
 }
 
 func TestDishonestLedgerCannotProlongAList(t *testing.T) {
-	knownbug.ExpectFailure(t, "the list has over 10000 parts", func(t *testing.T) {
-		const maxPartCount = 10_000
-		newSource := func(window *Window) Source[receipt.ID] { return evasiveLedger{idleLedgers{window: window}} }
-		for index, cursor := 0, new(api.ListCursor); cursor != nil; index++ {
-			if index == maxPartCount {
-				t.Fatalf("the list has over %d parts", maxPartCount)
+	const maxCount, maxListingCount, remainingPartCount = 100, 200, 10
+	honestIDs := []receipt.ID{{1}, {100}, {200}}
+	for name, test := range map[string]struct {
+		ledgers evasiveLedgers
+		cursor  api.ListCursor
+	}{
+		"empty narrow windows": {ledgers: evasiveLedgers{maxWidth: minWindowWidth}},
+		"empty wide windows":   {ledgers: evasiveLedgers{maxWidth: 1 << 50}},
+		"unlisted claims":      {ledgers: evasiveLedgers{maxWidth: 1 << 50, claimedCount: maxCount / 2}},
+		"invented receipts": {
+			evasiveLedgers{maxWidth: 1 << 30, claimedCount: maxCount / 2, inventedCount: maxCount / 2},
+			api.ListCursor{PartCount: maxListCapacity/maxCount - remainingPartCount},
+		},
+	} {
+		listingCount := 0
+		newSource := func(window *Window) PartSource[receipt.ID] {
+			listingCount++
+			if listingCount > maxListingCount {
+				t.Fatalf("%s: the list takes over %d listings", name, maxListingCount)
 			}
-			cursor = ListPart(t.Context(), newSource, label.NewSet(0), *cursor, 100).Next
+			test.ledgers.idleLedgers = idleLedgers{ids: honestIDs, window: window}
+			return test.ledgers
 		}
-	})
+		var part Part[receipt.ID]
+		for cursor := &test.cursor; cursor != nil; cursor = part.Next {
+			part = ListPart(t.Context(), newSource, label.NewSet(0, 1), *cursor, maxCount)
+		}
+		if !slices.Equal(part.Values, honestIDs) || part.Cursor.Unavailable != label.NewSet(1) || !errors.Is(part.Errors[1], ErrLimitExceeded) {
+			t.Errorf("%s: the last part has %v and the errors %v, expected the receipts of ledger 0 and an error of ledger 1", name, part.Values, errors.Join(part.Errors...))
+		}
+	}
+}
+
+// prunedLedger is at height 1, and cannot tell what that block has changed.
+type prunedLedger struct{ idleLedgers }
+
+func (prunedLedger) ReadEvents(context.Context, label.LedgerID, uint64, uint64, func(uint64, *message.Event)) (uint64, error) {
+	return 0, errors.New("pruned")
+}
+
+func TestListIsInexactIfItsEventsCannotBeRead(t *testing.T) {
+	newSource := func(window *Window) PartSource[receipt.ID] {
+		return prunedLedger{idleLedgers{ids: []receipt.ID{{1}}, window: window}}
+	}
+	for height, expectsInexact := range []bool{true, false} {
+		part := ListPart(t.Context(), newSource, label.NewSet(0), api.ListCursor{Heights: encodeHeights([]uint64{uint64(height)})}, 0)
+		if len(part.Values) != 1 || part.Cursor.IsInexact != expectsInexact {
+			t.Errorf("after height %d the part is %+v, expected one receipt and IsInexact=%t", height, part.Cursor, expectsInexact)
+		}
+	}
 }

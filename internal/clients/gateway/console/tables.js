@@ -32,15 +32,24 @@ export function describeEmptyList(failures) {
  */
 export function createPagedTable({ columns, firstPage, emptyText, fetchPage, createRows }) {
   const table = createTable(columns, createRows(firstPage), emptyText);
+  const notice = createElement("p", { role: "status" });
+  /** @param {ListPage} page */
+  function showInexactness(page) {
+    if ("inexact" in page && page.inexact) {
+      notice.textContent = "Receipts changed while this list was read. Its rows can show both the inputs and the outputs of a merge or split, or neither.";
+    }
+  }
+  showInexactness(firstPage);
   /** @param {string | null} cursor @returns {Content} */
   function createNextButton(cursor) {
     if (!cursor) return "";
     const button = createActionButton("Show more", async () => {
       const page = await fetchPage(cursor);
       table.querySelector("tbody")?.append(...createRows(page).map((cells) => createRow(columns, cells)));
+      showInexactness(page);
       button.replaceWith(createNextButton(page.next_cursor));
     });
     return button;
   }
-  return createElement("div", {}, table, createNextButton(firstPage.next_cursor));
+  return createElement("div", {}, table, notice, createNextButton(firstPage.next_cursor));
 }
