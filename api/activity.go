@@ -73,20 +73,25 @@ type FollowedOwner struct {
 	// CertificateKey is that of the client. So one signature serves for all ledgers, and no replica can use it.
 	CertificateKey receipt.PublicKey
 	Signature      receipt.Signature
+	Membership
 }
 
-const followedOwnerBytes = 32 + 8 + 8 + 32 + 64
+const followedOwnerBytes = 32 + 8 + 8 + 32 + 64 + 1
 
 // Digest returns what the owner signs.
 func (f *FollowedOwner) Digest(network receipt.NetworkID) [32]byte {
 	buffer := append(append([]byte("tessera/owner-activity\x00"), network[:]...), f.CertificateKey[:]...)
-	return sha256.Sum256(binary.BigEndian.AppendUint64(buffer, uint64(f.Expiry)))
+	return f.bindDigest(f.Owner, sha256.Sum256(binary.BigEndian.AppendUint64(buffer, uint64(f.Expiry))))
 }
 
 func (f *FollowedOwner) appendTo(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, f.Owner[:]...), f.AfterHeight)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(f.Expiry))
-	return append(append(buffer, f.CertificateKey[:]...), f.Signature[:]...)
+	buffer = codec.AppendBool(append(append(buffer, f.CertificateKey[:]...), f.Signature[:]...), f.Account != nil)
+	if f.Account != nil {
+		buffer = f.Account.AppendTo(append(buffer, f.Member[:]...))
+	}
+	return buffer
 }
 
 func (f *FollowedOwner) decodeFrom(reader *codec.Reader) {
@@ -95,6 +100,11 @@ func (f *FollowedOwner) decodeFrom(reader *codec.Reader) {
 	f.Expiry = receipt.Timestamp(reader.ReadUint64())
 	reader.ReadInto(f.CertificateKey[:])
 	reader.ReadInto(f.Signature[:])
+	if reader.ReadBool() {
+		reader.ReadInto(f.Member[:])
+		f.Account = new(receipt.Account)
+		reader.Advance(f.Account.DecodeAt(reader.Position()))
+	}
 }
 
 // ActivityResult lists the followed owners that may have events since the previous

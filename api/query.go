@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -78,13 +79,37 @@ type OwnerAccess struct {
 	Owner     receipt.PublicKey `json:"owner"`
 	Expiry    receipt.Timestamp `json:"expiry"`
 	Signature receipt.Signature `json:"signature"`
+	Membership
+}
+
+// Membership lets one member sign a query for an owner that is an account. It is zero for any other owner.
+type Membership struct {
+	Account *receipt.Account  `json:"account,omitempty"`
+	Member  receipt.PublicKey `json:"member,omitzero"`
+}
+
+// IsValidFor reports whether m is zero, or shows that Member belongs to the account owner.
+func (m *Membership) IsValidFor(owner receipt.PublicKey) bool {
+	return *m == Membership{} || m.Account != nil && m.Account.HasMember(m.Member) && m.Account.ComputeKey() == owner
+}
+
+// GetSigner returns the key that signs for owner, if IsValidFor is true.
+func (m *Membership) GetSigner(owner receipt.PublicKey) receipt.PublicKey {
+	return cmp.Or(m.Member, owner)
+}
+
+func (m *Membership) bindDigest(owner receipt.PublicKey, digest [32]byte) [32]byte {
+	if m.Member == (receipt.PublicKey{}) {
+		return digest
+	}
+	return receipt.ComputeMemberDigest(owner, digest)
 }
 
 // Digest returns what the owner signs. It covers ledger, so that a replica
 // cannot reuse the signature at another one.
 func (a *OwnerAccess) Digest(network receipt.NetworkID, ledger label.LedgerID) [32]byte {
 	buffer := append(append([]byte("tessera/owner-access\x00"), network[:]...), byte(ledger))
-	return sha256.Sum256(binary.BigEndian.AppendUint64(buffer, uint64(a.Expiry)))
+	return a.bindDigest(a.Owner, sha256.Sum256(binary.BigEndian.AppendUint64(buffer, uint64(a.Expiry))))
 }
 
 // FeedQuery selects an owner's events from FromHeight to ToHeight, inclusive.

@@ -137,8 +137,9 @@ func (k *ReplicaKeys) decode(reader *codec.Reader) {
 // Request is one client input of a block. A ledger decides each request ID at
 // most once, and not after the deadline in that ID.
 type Request struct {
-	Kind       RequestKind
-	Order      receipt.Order
+	Kind  RequestKind
+	Order receipt.Order
+	// Signatures has those of an order. A redemption or a cancellation has here those of accounts, in place of OwnerSignature or HolderSignature.
 	Signatures []OwnerSignature
 
 	// Ledger is the only ledger that accepts the request.
@@ -246,10 +247,14 @@ func (r *Request) AppendTo(buffer []byte) []byte {
 	if r.Kind == RequestRedeem || r.Kind == RequestCancel {
 		buffer = append(buffer, r.OwnerSignature[:]...)
 	}
-	if r.HasHolder() { // These are last, so that other redemptions keep their encoding.
+	// These are last, so that other redemptions and cancellations keep their encoding.
+	accountSignatures := r.appendAccountSignatures(nil)
+	if r.HasHolder() {
 		buffer = append(append(buffer, r.Holder[:]...), r.HolderSignature[:]...)
+	} else if r.Kind == RequestRedeem && len(accountSignatures) > 0 {
+		buffer = append(buffer, make([]byte, len(r.Holder))...)
 	}
-	return buffer
+	return append(buffer, accountSignatures...)
 }
 
 func (r *Request) appendUnsigned(buffer []byte) []byte {
@@ -305,10 +310,14 @@ func (r *Request) decode(reader *codec.Reader) {
 		}
 		if r.Kind == RequestRedeem && reader.Len() > 0 {
 			reader.ReadInto(r.Holder[:])
-			reader.ReadInto(r.HolderSignature[:])
-			if !r.HasHolder() {
+			if r.HasHolder() {
+				reader.ReadInto(r.HolderSignature[:])
+			} else if reader.Len() == 0 {
 				reader.Failf("the holder is present but zero")
 			}
+		}
+		if r.Kind == RequestRedeem || r.Kind == RequestCancel {
+			r.decodeAccountSignatures(reader)
 		}
 	}
 }

@@ -3,12 +3,52 @@ package message
 import (
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // OwnerSignature is the signature of an input's named signer, normally its owner, on an order ID.
 type OwnerSignature struct {
 	Owner     receipt.PublicKey `json:"owner"`
-	Signature receipt.Signature `json:"signature"`
+	Signature receipt.Signature `json:"signature,omitzero"`
+	// Account replaces Signature if Owner is the key of an account.
+	Account *AccountSignature `json:"account,omitempty"`
+}
+
+// AccountSignerOffset is added to the encoded number of a signer that is an account.
+const AccountSignerOffset = receipt.MaxOrderSigners
+
+// IsComplete is false for an account of which too few members have signed. An encoding omits such a signature.
+func (s *OwnerSignature) IsComplete() bool { return s.Account == nil || s.Account.CountMissing() == 0 }
+
+// AppendItems appends what must all verify for s to be a signature on id. Each item has id as
+// its Digest until BindItems is called, so that a caller can compute id later.
+func (s *OwnerSignature) AppendItems(items []signing.Item, id *receipt.OrderID) []signing.Item {
+	if s.Account == nil {
+		return append(items, signing.Item{PublicKey: s.Owner, Digest: *id, Signature: s.Signature})
+	}
+	for _, signed := range s.Account.Signatures {
+		items = append(items, signing.Item{PublicKey: signed.Member, Digest: *id, Signature: signed.Signature})
+	}
+	return items
+}
+
+// BindItems takes the items that AppendItems has appended for the account with accountKey, and gives them the digest that its members sign.
+func BindItems(accountKey receipt.PublicKey, items []signing.Item) {
+	if len(items) > 0 {
+		digest := receipt.ComputeMemberDigest(accountKey, items[0].Digest)
+		for index := range items {
+			items[index].Digest = digest
+		}
+	}
+}
+
+// AppendBoundItems is AppendItems and, for an account, BindItems.
+func (s *OwnerSignature) AppendBoundItems(items []signing.Item, id *receipt.OrderID) []signing.Item {
+	extended := s.AppendItems(items, id)
+	if s.Account != nil {
+		BindItems(s.Owner, extended[len(items):])
+	}
+	return extended
 }
 
 // FindSignature returns the index of the first signature by owner, or -1.
@@ -24,8 +64,11 @@ func FindSignature(signatures []OwnerSignature, owner *receipt.PublicKey) int {
 // appendSignatures encodes each key as the index of its first occurrence among the order's named signers. It omits other keys.
 func appendSignatures(buffer []byte, order *receipt.Order, signatures []OwnerSignature) []byte {
 	for index := range signatures {
-		if signerIndex := findSigner(order, &signatures[index].Owner); signerIndex >= 0 {
-			buffer = append(codec.AppendCount(buffer, signerIndex+1), signatures[index].Signature[:]...)
+		signed := &signatures[index]
+		if signerIndex := findSigner(order, &signed.Owner); signerIndex >= 0 && signed.Account == nil {
+			buffer = append(codec.AppendCount(buffer, signerIndex+1), signed.Signature[:]...)
+		} else if signerIndex >= 0 && signed.IsComplete() {
+			buffer = signed.Account.appendTo(codec.AppendCount(buffer, AccountSignerOffset+signerIndex+1))
 		}
 	}
 	return append(buffer, 0)
@@ -37,9 +80,18 @@ func decodeSignatures(reader *codec.Reader, order *receipt.Order, signatures []O
 	for key := range order.Signers {
 		signers = append(signers, key)
 	}
-	for {
-		signerIndex := int(reader.ReadBounded("signer's number", uint64(len(signers)))) - 1
+	for memberCount := 0; ; {
+		signerIndex := int(reader.ReadBounded("signer's number", 2*AccountSignerOffset)) - 1
 		if signerIndex < 0 {
+			return signatures
+		}
+		// What an earlier release could not decode must stay malformed in its blocks.
+		isAccount := signerIndex >= AccountSignerOffset && order.Header.NamesIssuers()
+		if isAccount {
+			signerIndex -= AccountSignerOffset
+		}
+		if signerIndex >= len(signers) {
+			reader.Failf("signer's number is %d, limit is %d", signerIndex+1, len(signers))
 			return signatures
 		}
 		key := signers[signerIndex]
@@ -49,8 +101,18 @@ func decodeSignatures(reader *codec.Reader, order *receipt.Order, signatures []O
 		}
 		signatures = codec.Resize(signatures, len(signatures)+1)
 		signature := &signatures[len(signatures)-1]
-		signature.Owner = *key
-		reader.ReadInto(signature.Signature[:])
+		if !isAccount {
+			signature.Owner, signature.Account = *key, nil
+			reader.ReadInto(signature.Signature[:])
+			continue
+		}
+		*signature = decodeAccountSignature(reader)
+		if signature.Owner != *key {
+			reader.Failf("the definition of account %v is given for signer %v", signature.Owner.Address(), key.Address())
+		}
+		if memberCount += len(signature.Account.Members); memberCount > MaxOrderMembers {
+			reader.Failf("the accounts that sign the order have over %d members in total", MaxOrderMembers)
+		}
 	}
 }
 

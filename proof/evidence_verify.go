@@ -184,7 +184,7 @@ func CheckStatement(keyring *Keyring, author label.LedgerID, encoded []byte) err
 		for _, index := range statement.AppendSignatureIndexes(nil, &step) {
 			if signed := &statement.Signatures[index]; !isListed[index] {
 				isListed[index] = true
-				items = append(items, signing.Item{PublicKey: signed.Owner, Digest: statement.OrderID, Signature: signed.Signature})
+				items = signed.AppendBoundItems(items, &statement.OrderID)
 			}
 		}
 	}

@@ -68,9 +68,9 @@ func ParseAddress(text string) (Address, error) {
 }
 
 // Validate rejects a key for which nobody, or everybody, can sign. Clients call
-// it before they give anything to k. Ledgers do not, so old blocks stay valid.
+// it before they give anything to k. Ledgers do not, so old blocks stay valid. It accepts the key of an account.
 func (k PublicKey) Validate() error {
-	if err := signature.CheckPublicKey(k); err != nil {
+	if err := signature.CheckPublicKey(k); err != nil && !k.IsAccount() {
 		return fmt.Errorf("%w %v: %w", ErrInvalidKey, k, err)
 	}
 	return nil

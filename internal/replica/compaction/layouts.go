@@ -1,6 +1,7 @@
 package compaction
 
 import (
+	"encoding/binary"
 	"math/bits"
 
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
@@ -125,13 +126,31 @@ func (s *fieldScanner) scanMessage() {
 }
 
 func (s *fieldScanner) scanSignatures(isSingleTransfer bool) {
-	for signer := s.readCount(); signer != 0; signer = s.readCount() {
-		if isSingleTransfer {
+	for s.offset < s.end {
+		signer, _ := binary.Uvarint(s.text[s.offset:s.end])
+		s.skipVarint()
+		switch {
+		case signer == 0:
+			return
+		case signer > message.AccountSignerOffset:
+			s.scanAccountSignature()
+		case isSingleTransfer:
 			s.scanSignature()
-		} else { // Each source's Export repeats the signature.
+		default: // Each source's Export repeats the signature.
 			s.scanField(classHash)
 			s.scanField(classHash)
 		}
+	}
+}
+
+func (s *fieldScanner) scanAccountSignature() {
+	threshold := s.readCount()
+	for range s.readCount() {
+		s.scanField(classKey)
+	}
+	s.skipVarint() // signers
+	for range 2 * threshold {
+		s.scanField(classHash)
 	}
 }
 

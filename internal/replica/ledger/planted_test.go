@@ -145,7 +145,7 @@ func TestPlantedTermsBugs(t *testing.T) {
 		{"owner_sells_locked_receipt", "terms", failure, rules, "return !terms.HasLock() && !terms.HasFreeze() &&", "return !terms.HasFreeze() &&"},
 		{"anybody_is_the_holder", "terms", failure, rules, "return slices.Equal(signers, r.AppendStateSigners(make([]PublicKey, 0, 2), state))", "return true"},
 		{"separation_changes_only_the_id", "terms", failure, rules, "len(state.Backing) > 1 && ", ""},
-		{"redemption_ignores_holder_signature", "terms", failure, "prepare_request.go", "addSignature(&body.Holder, &body.HolderSignature)", ""},
+		{"redemption_ignores_holder_signature", "terms", failure, "prepare_request.go", "addSignature(new(body.GetSignature(body.Holder, &body.HolderSignature)))", ""},
 		{"redemption_ignores_freeze", "terms_freeze", failure, checks, "switch terms := state.Terms; {\n\tcase terms.HasFreeze():", "switch terms := state.Terms; {\n\tcase false:"},
 		{"anybody_freezes", "terms_freeze", failure, checks, "case !slices.Equal(input.Authorization.Signers, m.NewAuthorization(rule, state).Signers):", "case false:"},
 		{"suspension_is_ignored", "terms_freeze", failure, "source/export.go", "r.IsSuspended(&input.Owner, r.Block.Time) &&", "false &&"},

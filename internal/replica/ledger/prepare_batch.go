@@ -148,19 +148,18 @@ func (p *preparer) addExportSignatures(batch *signatureBatch, m *transition.Stat
 	if m.Kind != message.KindExport {
 		return
 	}
-	// Per signature of the message: its index in batch.items plus 1.
-	itemNumbers := append(make([]int, 0, 4), make([]int, len(m.Signatures))...)
+	// Per signature of the message: its items in batch, or none yet.
+	ranges := append(make([]itemRange, 0, 4), make([]itemRange, len(m.Signatures))...)
 	for stepIndex := range m.Steps {
 		step := &m.Steps[stepIndex]
 		if step.Err != nil || !step.States[0].Backing.Contains(p.id) {
 			continue
 		}
 		for _, index := range m.AppendSignatureIndexes(make([]int, 0, 1), step) {
-			if signed := &m.Signatures[index]; itemNumbers[index] == 0 {
-				batch.items = append(batch.items, signing.Item{PublicKey: signed.Owner, Digest: m.OrderID, Signature: signed.Signature})
-				itemNumbers[index] = len(batch.items)
+			if ranges[index].end == 0 {
+				ranges[index] = batch.addSignature(&m.Signatures[index], &m.OrderID)
 			}
-			batch.uses = append(batch.uses, signatureUse{itemNumbers[index] - 1, messageIndex, stepIndex})
+			batch.uses = append(batch.uses, signatureUse{ranges[index], messageIndex, stepIndex})
 		}
 	}
 }

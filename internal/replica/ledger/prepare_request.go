@@ -118,7 +118,7 @@ func (p *preparer) prepareRequests(encoded [][]byte, verify bool, verifier signi
 	for _, use := range work.signatures.takeInvalidUses(verifier) {
 		request := &requests[use.inputIndex]
 		request.Err = fmt.Errorf("%w: key %v did not sign %v request %v",
-			ErrInvalidSignature, receipt.PublicKey(items[use.itemIndex].PublicKey), request.body.Kind, request.ID)
+			ErrInvalidSignature, receipt.PublicKey(items[use.start].PublicKey), request.body.Kind, request.ID)
 	}
 	return requests
 }
@@ -159,22 +159,21 @@ func (p *preparer) prepareRequest(request *PreparedRequest, decoded *message.Req
 
 // addRequestSignatures adds the signatures that a request needs at this ledger to batch.
 func (p *preparer) addRequestSignatures(batch *signatureBatch, id receipt.OrderID, body *message.Request, requestIndex int) error {
-	addSignature := func(key *receipt.PublicKey, value *receipt.Signature) {
-		batch.uses = append(batch.uses, signatureUse{itemIndex: len(batch.items), inputIndex: requestIndex})
-		batch.items = append(batch.items, signing.Item{PublicKey: *key, Digest: id, Signature: *value})
+	addSignature := func(signed *message.OwnerSignature) {
+		batch.uses = append(batch.uses, signatureUse{itemRange: batch.addSignature(signed, &id), inputIndex: requestIndex})
 	}
 	holder, isSigned := p.getKeyHolder(body.Kind)
 	if isSigned {
-		addSignature(p.selectSigningKey(holder, id, body), &body.OperatorSignature)
+		addSignature(&message.OwnerSignature{Owner: *p.selectSigningKey(holder, id, body), Signature: body.OperatorSignature})
 	}
 	if body.Kind == message.RequestRedeem {
-		addSignature(&body.Input.Owner, &body.OwnerSignature)
+		addSignature(new(body.GetSignature(body.Input.Owner, &body.OwnerSignature)))
 	}
 	if body.HasHolder() {
-		addSignature(&body.Holder, &body.HolderSignature)
+		addSignature(new(body.GetSignature(body.Holder, &body.HolderSignature)))
 	}
 	if body.Kind == message.RequestCancel {
-		addSignature(&body.Signer, &body.OwnerSignature)
+		addSignature(new(body.GetSignature(body.Signer, &body.OwnerSignature)))
 	}
 	isAdded := append(make([]bool, 0, 16), make([]bool, len(body.Signatures))...)
 	for _, input := range body.Order.Inputs {
@@ -188,7 +187,7 @@ func (p *preparer) addRequestSignatures(batch *signatureBatch, id receipt.OrderI
 			}
 			if !isAdded[index] {
 				isAdded[index] = true
-				addSignature(key, &body.Signatures[index].Signature)
+				addSignature(&body.Signatures[index])
 			}
 		}
 	}

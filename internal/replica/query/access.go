@@ -29,12 +29,12 @@ func (s *Service) checkOwnerSignature(q request) error {
 	}
 	ledgerID := s.loop.ID().Ledger
 	q.meter.work += signatureCost
-	item := signing.Item{PublicKey: access.Owner, Digest: access.Digest(s.config.Keyring.Network(), ledgerID), Signature: access.Signature}
-	if s.isCurrentExpiry(access.Expiry) && signature.Verify(s.config.Verifier, item) {
+	item := signing.Item{PublicKey: access.GetSigner(access.Owner), Digest: access.Digest(s.config.Keyring.Network(), ledgerID), Signature: access.Signature}
+	if s.isCurrentExpiry(access.Expiry) && access.IsValidFor(access.Owner) && signature.Verify(s.config.Verifier, item) {
 		return nil
 	}
 	return newError(api.ErrorCode_PERMISSION_DENIED,
-		"listing or following owner %v needs a current signature of that key, or the certificate of an auditor or of the operator of ledger %d",
+		"listing or following owner %v needs a current signature of that key or of a member of that account, or the certificate of an auditor or of the operator of ledger %d",
 		access.Owner, ledgerID)
 }
 

@@ -70,7 +70,8 @@ func (s *Service) addFollowers(current *subscription, owners []api.FollowedOwner
 	seesAllOwners := current.client.CanSeeLedger(s.loop.ID().Ledger)
 	for _, access := range owners {
 		var f *follower
-		if seesAllOwners || (access.CertificateKey == current.client.Key && s.isCurrentExpiry(access.Expiry)) {
+		if seesAllOwners || (access.CertificateKey == current.client.Key && s.isCurrentExpiry(access.Expiry) && access.IsValidFor(access.Owner)) {
+			access.Account = nil // It would triple the memory of a follower.
 			f = s.addFollower(current, access)
 		}
 		if f == nil {
@@ -94,7 +95,7 @@ func (s *Service) selectAuthorized(m *meter, reports []ownerReport) (activity []
 		if !report.isAuthorized {
 			access := &report.access
 			unverified = append(unverified, report.follower)
-			items = append(items, signing.Item{PublicKey: access.Owner, Digest: access.Digest(s.config.Keyring.Network()), Signature: access.Signature})
+			items = append(items, signing.Item{PublicKey: access.GetSigner(access.Owner), Digest: access.Digest(s.config.Keyring.Network()), Signature: access.Signature})
 		}
 	}
 	valid := make([]bool, len(items))
