@@ -63,3 +63,15 @@ every timeout and failed the consensus scripts.
 Three overloads of 60 s on that host then had 0, 0 and 2 view changes, none from the monitor. The two came from the view timer, for an unknown cause.
 
 The allowance also delays the censorship timeout, so the planted bug `no_follower_quota` survived its backlog of 7.7 s. A second case, with links of half the speed, catches it.
+
+## A leader on a slower machine
+
+The first rule timed the wait between a follower's vote and the certificate. On a cluster it kept a leader for 48 s whose execution took 2.6 and 3.7 times as long as that of two followers.
+That wait is an indirect measure. It is short at the slower of the two voters, it was switched off at a follower without idle CPU time, and the follower's own execution time was cut off at 100 ms.
+We did not establish which of these kept the second follower from agreeing.
+
+All replicas execute the same blocks, so they now compare their execute stages directly, through one counter in the status. The followers judge the same broadcast, so their suspicions coincide without
+a longer lifetime. A leader can understate its time, and is then only bound by the monitors of rounds and of progress, as before the first rule.
+
+Not built: letting the leader decide and hand over, which needs its own backoff, and one detector for all kinds of slowness. Silence, slow rounds, late proposals and a slowly served backlog have
+different evidence, and each has a fault test that the others miss.

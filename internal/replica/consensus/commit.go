@@ -133,7 +133,6 @@ func (c *Core) commitBlock(block *Block, certified *proof.CertifiedHeader) {
 	c.counters.BlocksCommitted++
 	interval, wasAdopting := c.timers.elapsed-c.timers.lastCommit, c.start.adoption.lock != nil
 	c.monitorRound(c.getSlot(block.Height), interval)
-	c.monitorCertificate(c.getSlot(block.Height), c.executed[0].duration, interval)
 	c.dropCommittedBlock(block)
 	c.setCommitted(certified)
 	c.growCongestionWindow(block, interval)

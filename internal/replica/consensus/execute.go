@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"time"
-
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -10,9 +8,8 @@ import (
 // executedBlock is an uncommitted block in the Application's state.
 type executedBlock struct {
 	block *Block
-	// header is valid up to getExecutedHeight, and so is duration for a large block.
-	header   proof.Header
-	duration time.Duration
+	// header is valid up to getExecutedHeight.
+	header proof.Header
 }
 
 // getExecutedHeight returns the height of the last block whose execution has ended.
@@ -71,9 +68,8 @@ func (c *Core) maybeExecuteBlock() bool {
 	private, executed := *block, &executedBlock{block: block}
 	c.executed = append(c.executed, executed)
 	var header proof.Header
-	startedAt := c.timers.elapsed
 	c.runOnStage(eventloop.ExecuteStage, c.isLarge(block), func() { header = c.application.ExecuteBlock(&private) }, func() {
-		executed.header, executed.duration = header, c.timers.elapsed-startedAt
+		executed.header = header
 	})
 	return true
 }

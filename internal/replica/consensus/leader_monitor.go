@@ -56,9 +56,9 @@ type leaderMonitor struct {
 	ping     uint64
 	pingedAt time.Duration
 	// roundTrip averages the replies of the other followers.
-	roundTrip    time.Duration
-	proposals    proposalDelays
-	certificates certificateDelays
+	roundTrip time.Duration
+	proposals proposalDelays
+	execution executionSample
 
 	// slowTime rises with each slow round, and falls twice as fast with each other one.
 	slowTime time.Duration

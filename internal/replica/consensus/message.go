@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/proof"
@@ -204,6 +205,8 @@ type Status struct {
 	// Challenge is not zero while the sender is starting. The reply repeats it
 	// as Response, which proves that the reply is newer than the start.
 	Challenge, Response uint64
+	// ExecutionTime is how long the sender's execute stage has worked since its start.
+	ExecutionTime time.Duration
 	// Recovering is set while the sender cannot sign.
 	Recovering bool
 	// Highest is the highest certificate that the sender has seen, if any.
@@ -215,7 +218,7 @@ type Status struct {
 
 // AppendTo appends the canonical encoding of s.
 func (s *Status) AppendTo(buffer []byte) []byte {
-	for _, field := range [...]uint64{s.RequestedView, s.CommittedHeight, s.Challenge, s.Response} {
+	for _, field := range [...]uint64{s.RequestedView, s.CommittedHeight, s.Challenge, s.Response, uint64(s.ExecutionTime)} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
 	buffer = appendOptional(codec.AppendBool(buffer, s.Recovering), s.Highest)
@@ -228,7 +231,7 @@ func (s *Status) AppendTo(buffer []byte) []byte {
 // Decode reads s from reader.
 func (s *Status) Decode(reader *codec.Reader) {
 	s.RequestedView, s.CommittedHeight = reader.ReadUvarint(), reader.ReadUvarint()
-	s.Challenge, s.Response = reader.ReadUvarint(), reader.ReadUvarint()
+	s.Challenge, s.Response, s.ExecutionTime = reader.ReadUvarint(), reader.ReadUvarint(), time.Duration(reader.ReadUvarint())
 	s.Recovering, s.Highest = reader.ReadBool(), decodeOptionalHeader(reader)
 	s.Unjoined = readTrailingSet(reader, 0)
 	if s.Unjoined != 0 {

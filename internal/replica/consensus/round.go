@@ -35,7 +35,6 @@ type slot struct {
 
 	// startedAt is when the leader proposed the block, or when a follower accepted it, less its excess delay.
 	startedAt time.Duration
-	votedAt   time.Duration
 	// isTimed is set on a follower that has accepted the proposal.
 	isTimed bool
 	// workTime is how long the block has waited for this replica. isAtStage makes the time until the next Tick count.
@@ -189,7 +188,6 @@ func (c *Core) maybeVote() {
 		if s.hasPartialLock {
 			c.counters.VotesWithPartialLock++
 		}
-		s.votedAt = c.timers.elapsed
 		c.addOwnSignature(&s.votes, proof.VoteDigest(c.state.View, executed.header.Hash()))
 		c.sendMessage(c.Leader(), &Vote{c.getOwnSignature(s, &s.votes)})
 	}

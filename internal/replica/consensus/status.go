@@ -19,7 +19,7 @@ const (
 
 func (c *Core) buildStatus() *Status {
 	return &Status{
-		RequestedView: c.getOwnRequestedView(), CommittedHeight: c.CommittedHeight(),
+		RequestedView: c.getOwnRequestedView(), CommittedHeight: c.CommittedHeight(), ExecutionTime: c.timers.executionTime,
 		Recovering: c.IsRecovering() || !c.hasCurrentKey(), Highest: c.highest, Unjoined: c.state.Unjoined,
 	}
 }
@@ -45,6 +45,9 @@ func (c *Core) handleStatus(from uint8, status *Status) {
 	sender.transfer.recordResponse(status.Response, c.timers.elapsed)
 	c.recordPingResponse(from, status.Response)
 	c.recordDistance(from, status.Response)
+	if from == c.Leader() {
+		c.compareExecutionTime(status.ExecutionTime)
+	}
 	c.recordJoin(from, status)
 	c.recordStartAnswer(from, status)
 	// The reply to a ping must not overtake a fetch response, or the peer takes that for lost.

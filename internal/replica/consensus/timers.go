@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -42,6 +43,9 @@ type timers struct {
 	// isStageWorking counts the time until the next Tick, and asks for none.
 	isWorking, isStageWorking bool
 	workTime                  time.Duration
+	// executionTime sums the time, pauses included, after each call that has left isExecuting set.
+	isExecuting   bool
+	executionTime time.Duration
 
 	// lockedViewCount counts the views that the replica has left since its last commit while a block may have been locked.
 	lockedViewCount         int
@@ -67,6 +71,9 @@ func (c *Core) advanceTime(now clock.Reading) {
 			}
 		}
 		t.isWorking, t.workTime = false, t.workTime+step
+	}
+	if t.isExecuting {
+		t.executionTime += actual
 	}
 	t.elapsed, t.now = t.elapsed+step, now
 }
@@ -185,7 +192,7 @@ func (c *Core) maybeResend() {
 func (c *Core) scheduleTimer() {
 	t := &c.timers
 	t.next = min(t.statusAt, c.getSilenceCheckTime(), c.getPartialDeadline(), c.getStageDeadline())
-	t.isStageWorking = c.needsWorkTime() && c.HasBusyStage()
+	t.isStageWorking, t.isExecuting = c.needsWorkTime() && c.HasBusyStage(), c.stages[eventloop.ExecuteStage].isBusy()
 	for _, s := range c.round.slots {
 		height := s.block.Height
 		s.isAtStage = height > max(c.round.preparedHeight, c.getLockedHeight()) || height > c.getExecutedHeight() ||

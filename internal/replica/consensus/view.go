@@ -102,7 +102,6 @@ func (c *Core) enterView(view uint64) {
 	c.timers.viewStart, c.timers.isWaiting = c.timers.elapsed, false
 	c.pace.hasBacklog, c.pace.excess = false, 0
 	c.monitor.heardAt, c.monitor.slowTime = c.timers.elapsed, 0
-	c.monitor.certificates.recordViewChange()
 	// Other replicas may have locked a block that is too large for a slow start.
 	if c.lock != nil || c.buffer.hasNextBlockLargerThan(2*slowStartBytes) {
 		c.timers.lockedViewCount++

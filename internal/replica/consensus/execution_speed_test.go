@@ -1,0 +1,76 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
+)
+
+// runWithExecutionTimes commits one large block per interval, whose execution takes getTime at each node.
+func (c *cluster) runWithExecutionTimes(duration, interval time.Duration, getTime func(*node) time.Duration) {
+	const step = 5 * time.Millisecond
+	executionTimes := map[*eventloop.Task]time.Duration{}
+	endDueTask := func(n *node) bool {
+		index := slices.IndexFunc(n.application.stageTasks, func(task *eventloop.Task) bool {
+			return task.Stage != eventloop.ExecuteStage || executionTimes[task] >= getTime(n)
+		})
+		if index >= 0 {
+			n.endStageTask(index)
+		}
+		return index >= 0
+	}
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += step {
+		for _, n := range c.nodes {
+			n.holdsStageTasks = true
+			if elapsed%interval == 0 {
+				n.application.addInput(fmt.Sprint(elapsed), c.now)
+				n.tick()
+			}
+		}
+		for len(c.queue) > 0 || slices.ContainsFunc(c.nodes, endDueTask) {
+			c.runFor(0, deliverAll)
+		}
+		c.advanceTime(step)
+		for _, n := range c.nodes {
+			for _, task := range n.application.stageTasks {
+				executionTimes[task] += step
+			}
+		}
+	}
+}
+
+func TestSlowExecutionReplacesLeader(t *testing.T) {
+	const fast, slow = 10 * time.Millisecond, 20 * time.Millisecond
+	slowIf := func(isSlow func(*node) bool) func(*node) time.Duration {
+		return func(n *node) time.Duration {
+			if isSlow(n) {
+				return slow
+			}
+			return fast
+		}
+	}
+	isFirst := func(n *node) bool { return n.index == 0 }
+	for _, test := range []struct {
+		name               string
+		duration, interval time.Duration
+		isSlow             func(*node) bool
+		expectedView       uint64
+	}{
+		{"a leader of half the speed is replaced", 7 * time.Second, 40 * time.Millisecond, isFirst, 1},
+		{"its fast successor is kept", time.Minute, 40 * time.Millisecond, isFirst, 1},
+		{"its slow successor is replaced too", time.Minute, 40 * time.Millisecond, func(n *node) bool { return n.index < 2 }, 2},
+		{"a slow leader that is mostly idle is kept", time.Minute, 100 * time.Millisecond, isFirst, 0},
+		{"one fast follower replaces nobody", time.Minute, 40 * time.Millisecond, func(n *node) bool { return n.index < 3 }, 0},
+		{"equal machines keep their leader", time.Minute, 40 * time.Millisecond, func(*node) bool { return true }, 0},
+		{"leading itself halves the speed", 10 * time.Second, 40 * time.Millisecond, func(n *node) bool { return n.core.IsLeader() }, 1},
+	} {
+		c := newClusterWithOptions(t, Options{LargeBlockBytes: 1})
+		c.runWithExecutionTimes(test.duration, test.interval, slowIf(test.isSlow))
+		if core := c.nodes[3].core; core.View() != test.expectedView || core.CommittedHeight() < uint64(test.duration/test.interval/2) {
+			t.Errorf("%s: the view is %d at height %d, expected view %d and a block per interval", test.name, core.View(), core.CommittedHeight(), test.expectedView)
+		}
+	}
+}
