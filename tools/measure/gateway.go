@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -30,6 +31,7 @@ var gatewayOwners = [...]string{"gateway-owner", "gateway-buyer"}
 
 type gatewayFigures struct {
 	TransfersPerSecond float64 `json:"transfers_per_second"`
+	P50                float64 `json:"p50_ms"`
 	P99                float64 `json:"p99_ms"`
 	// CPUPerTransfer is that of the gateway process alone.
 	CPUPerTransfer float64 `json:"cpu_us_per_transfer"`
@@ -75,16 +77,18 @@ func (g *gatewayClient) postTransfer(ctx context.Context, id receipt.ID, destina
 	return nil
 }
 
-// moveUntil passes state from ledger to ledger until end, and returns the latencies.
-func (g *gatewayClient) moveUntil(ctx context.Context, state receipt.State, end time.Time) (latencies []time.Duration, err error) {
-	for ledger := int(state.Controller); err == nil && time.Now().Before(end); {
-		start := time.Now()
+// moveUntil passes state from ledger to ledger until end, and returns the latencies. They
+// run from each transfer's scheduled time, unless interval is 0: then it follows the previous one.
+func (g *gatewayClient) moveUntil(ctx context.Context, state receipt.State, start, end time.Time, interval time.Duration) (latencies []time.Duration, err error) {
+	for ledger := int(state.Controller); err == nil && start.Before(end); {
+		time.Sleep(time.Until(start))
 		ledger = (ledger + 1) % *ledgerCount
 		err = g.postTransfer(ctx, state.ID, ledger)
 		for errors.Is(err, client.ErrOverloaded) && timing.Sleep(ctx, pollInterval) {
 			err = g.postTransfer(ctx, state.ID, ledger)
 		}
 		latencies = append(latencies, time.Since(start))
+		start = start.Add(cmp.Or(interval, time.Since(start)))
 	}
 	return latencies, err
 }
@@ -116,12 +120,18 @@ func (n *network) issueForGateway(ctx context.Context, count int) (states []rece
 
 // runGateway sends single transfers with idempotency keys through one gateway. The load is closed-loop.
 func runGateway(ctx context.Context, n *network, p parameters, result *summary) error {
+	p.rate = 0
+	return runSteadyGateway(ctx, n, p, result)
+}
+
+// runSteadyGateway is runGateway with an open loop, unless p.rate is 0.
+func runSteadyGateway(ctx context.Context, n *network, p parameters, result *summary) error {
 	states, err := n.issueForGateway(ctx, max(p.connectionCount, 1))
 	if err != nil {
 		return err
 	}
 	return measureGateway(ctx, p, result, func(ctx context.Context, gateway *gatewayClient) ([]time.Duration, error) {
-		return loadGateway(ctx, gateway, states, convertSeconds(p.seconds))
+		return loadGateway(ctx, gateway, states, p.rate, convertSeconds(p.seconds))
 	})
 }
 
@@ -129,7 +139,7 @@ func runGateway(ctx context.Context, n *network, p parameters, result *summary) 
 func measureGateway(ctx context.Context, p parameters, result *summary, sendLoad func(context.Context, *gatewayClient) ([]time.Duration, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, convertSeconds(p.seconds)+recoveryTimeout)
 	defer cancel()
-	command := newCommand(ctx, "gateway --json --listen 127.0.0.1:0")
+	command := newPinnedCommand(ctx, *gatewayCPUs, "gateway --json --listen 127.0.0.1:0")
 	command.Env = append(os.Environ(), gatewayThreadLimit)
 	command.Stderr = io.Discard // The request log goes through a pipe, as under systemd.
 	output, err := command.StdoutPipe()
@@ -154,7 +164,8 @@ func measureGateway(ctx context.Context, p parameters, result *summary, sendLoad
 	slices.Sort(latencies)
 	count, cpuTime := float64(len(latencies)), command.ProcessState.UserTime()+command.ProcessState.SystemTime()
 	result.Gateway = &gatewayFigures{
-		TransfersPerSecond: computeRatio(count, elapsed.Seconds()), P99: float64(latencies[len(latencies)*99/100].Milliseconds()),
+		TransfersPerSecond: computeRatio(count, elapsed.Seconds()),
+		P50:                float64(latencies[len(latencies)/2].Milliseconds()), P99: float64(latencies[len(latencies)*99/100].Milliseconds()),
 		CPUPerTransfer: computeRatio(float64(cpuTime.Microseconds()), count),
 	}
 	return nil
@@ -171,13 +182,17 @@ func newGatewayClient(gatewayOutput io.Reader) (*gatewayClient, error) {
 	return gateway, err
 }
 
-func loadGateway(ctx context.Context, gateway *gatewayClient, states []receipt.State, duration time.Duration) ([]time.Duration, error) {
+func loadGateway(ctx context.Context, gateway *gatewayClient, states []receipt.State, rate int, duration time.Duration) ([]time.Duration, error) {
 	gateway.transport.MaxIdleConnsPerHost = len(states)
-	end, latencies := time.Now().Add(duration), make([][]time.Duration, len(states))
+	var spacing time.Duration
+	if rate > 0 {
+		spacing = time.Second / time.Duration(rate)
+	}
+	start, latencies := time.Now(), make([][]time.Duration, len(states))
 	group, ctx := errgroup.WithContext(ctx)
 	for index, state := range states {
 		group.Go(func() (err error) {
-			latencies[index], err = gateway.moveUntil(ctx, state, end)
+			latencies[index], err = gateway.moveUntil(ctx, state, start.Add(spacing*time.Duration(index)), start.Add(duration), spacing*time.Duration(len(states)))
 			return err
 		})
 	}

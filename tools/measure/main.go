@@ -33,6 +33,7 @@ var (
 	issuerCount     = flag.Int("issuers", 1, "issuers per hot receipt")
 	devnetFlags     = flag.String("devnet-flags", "", "further flags of 'devnet up'")
 	devnetCPUs      = flag.String("devnet-cpus", "", "start the devnet on this CPU list of taskset; load generators and restarted replicas use the CPUs of measure")
+	gatewayCPUs     = flag.String("gateway-cpus", "", "start the gateway on this CPU list of taskset")
 	runFlags        = flag.String("run-flags", "", "further flags of 'bench run'")
 	reportPath      = flag.String("report", "", "also write the whole report of the last 'bench run' to this file")
 

@@ -99,7 +99,7 @@ func TestScenariosShareOneNetwork(t *testing.T) {
 	*ledgerCount, *receiptCount, *defaultRate, *defaultSeconds = 2, 5000, 100, 3
 	arguments := []string{
 		"age:ids=2000", "slow-disk-leader", "slow-cpu-leader", "overload:capacity=100,normal-seconds=1",
-		"readers:feeds=2,baskets=1,key-queries=1", "lookups", "gateway:connections=2,seconds=1", "gateway-batch:chains=2",
+		"readers:feeds=2,baskets=1,key-queries=1", "lookups", "gateway:connections=2,seconds=1", "gateway-steady:connections=2,rate=4,seconds=1", "gateway-batch:chains=2",
 	}
 	var output bytes.Buffer
 	if err := runScenarios(t.Context(), arguments, &output); err != nil {

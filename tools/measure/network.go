@@ -52,6 +52,16 @@ func newCommand(ctx context.Context, arguments string) *exec.Cmd {
 	return command
 }
 
+// newPinnedCommand is newCommand on the CPU list cpus of taskset, unless that is empty.
+func newPinnedCommand(ctx context.Context, cpus, arguments string) *exec.Cmd {
+	command := newCommand(ctx, arguments)
+	if cpus != "" {
+		command = exec.CommandContext(ctx, "taskset", append([]string{"--cpu-list", cpus}, command.Args...)...)
+		command.Stderr = os.Stderr
+	}
+	return command
+}
+
 func (n *network) startProcesses(ctx context.Context, parent string) error {
 	directory := filepath.Join(parent, "devnet")
 	if err := os.Setenv(directoryVariable, directory); err != nil {
@@ -59,12 +69,7 @@ func (n *network) startProcesses(ctx context.Context, parent string) error {
 	}
 	n.isStarted = true
 	// The policy is explicit, because its default differs between versions.
-	command := newCommand(ctx, fmt.Sprintf("devnet up --detach --require-confirmed --ledgers %d %s", *ledgerCount, *devnetFlags))
-	if *devnetCPUs != "" {
-		command = exec.CommandContext(ctx, "taskset", append([]string{"--cpu-list", *devnetCPUs}, command.Args...)...)
-		command.Stderr = os.Stderr
-	}
-	err := command.Run()
+	err := newPinnedCommand(ctx, *devnetCPUs, fmt.Sprintf("devnet up --detach --require-confirmed --ledgers %d %s", *ledgerCount, *devnetFlags)).Run()
 	if err != nil {
 		return err
 	}

@@ -47,7 +47,7 @@ func newParameterSet(p *parameters) *flag.FlagSet {
 	set.IntVar(&p.basketCount, "baskets", 69, "readers: maximum baskets per burst")
 	set.IntVar(&p.freeMiB, "free-mib", 256, "short-disk: free space at the start of the fault")
 	set.IntVar(&p.consumedIDCount, "ids", 30_000_000, "age: IDs that the busiest ledger consumes")
-	set.IntVar(&p.connectionCount, "connections", 4000, "gateway: concurrent requests")
+	set.IntVar(&p.connectionCount, "connections", 4000, "gateway, gateway-steady: concurrent requests")
 	set.IntVar(&p.strandedCount, "stranded", 1_000_000, "retire, retire-busiest: receipts of other issuers that are added to the retired ledger")
 	set.IntVar(&p.tradeRate, "trade-rate", 200, "retire-busiest: checked trades per second during the retirement")
 	set.IntVar(&p.chainCount, "chains", 100_000, "gateway-batch: receipts in the file")
@@ -65,6 +65,7 @@ var scenarios = map[string]scenario{
 	"age":            runAging,
 	"lookups":        runLookups,
 	"gateway":        runGateway,
+	"gateway-steady": runSteadyGateway,
 	"gateway-batch":  runGatewayBatch,
 	"overload":       runOverload,
 	"readers":        runReaders,
