@@ -94,6 +94,7 @@ func (o *certifiedEvent) buildProof() proof.EventProof {
 		return proof.EventProof{}
 	}
 	path := proof.MerklePath{Index: int(o.eventIndex), LeafCount: int(o.eventCount)}
+	path.Hashes = slices.Grow(path.Hashes, len(o.path)/len(proof.Hash{}))
 	for hash := range slices.Chunk(o.path, len(proof.Hash{})) {
 		path.Hashes = append(path.Hashes, proof.Hash(hash))
 	}

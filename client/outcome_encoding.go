@@ -39,7 +39,12 @@ func (c *Client) encodeRegistrations(outcome *Outcome) (encoded []encodedEventPr
 }
 
 func encodeRecordedOutcome(status Status, reason message.Reason, decision encodedEventProof, registrations []encodedEventProof) []byte {
-	buffer := append(make([]byte, 0, (1+len(registrations))*len(decision.EventProof)), byte(status), byte(reason))
+	const prefixBytes = 8 // This only sizes the buffer.
+	size := prefixBytes + len(decision.EpochChain) + len(decision.EventProof)
+	for _, registration := range registrations {
+		size += prefixBytes + len(registration.EpochChain) + len(registration.EventProof)
+	}
+	buffer := append(make([]byte, 0, size), byte(status), byte(reason))
 	if len(registrations) > 0 {
 		buffer[0] |= registrationsFlag
 		buffer = codec.AppendCount(buffer, len(registrations))

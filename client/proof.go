@@ -74,8 +74,9 @@ func (c *Client) newProofFile(format string, outcome *Outcome) proofFile {
 }
 
 func (c *Client) encodeEventProof(event *certifiedEvent) encodedEventProof {
-	eventProof := event.buildProof()
-	return encodedEventProof{c.keyring.EncodeEpochChain(eventProof.Certified.Header.Ledger), eventProof.AppendTo(nil)}
+	const certifiedHeaderBytes = 512 // This only sizes the buffer.
+	eventProof, buffer := event.buildProof(), make([]byte, 0, certifiedHeaderBytes+len(event.event)+len(event.path))
+	return encodedEventProof{c.keyring.EncodeEpochChain(eventProof.Certified.Header.Ledger), eventProof.AppendTo(buffer)}
 }
 
 // parseEvent adds the key changes to keyring. It does not verify the certificate.

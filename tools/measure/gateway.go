@@ -58,8 +58,8 @@ func (g *gatewayClient) postBody(ctx context.Context, endpoint, key string, body
 	return g.transport.RoundTrip(request)
 }
 
-func (g *gatewayClient) postTransfer(ctx context.Context, id receipt.ID, destination int) error {
-	body := fmt.Sprintf(`{"receipts":["%v"],"to_ledger":%d}`, id, destination)
+func (g *gatewayClient) postTransfer(ctx context.Context, id receipt.ID, destination int, ownerFields string) error {
+	body := fmt.Sprintf(`{"receipts":["%v"],"to_ledger":%d%s}`, id, destination, ownerFields)
 	response, err := g.postBody(ctx, "transfer", rand.Text(), strings.NewReader(body))
 	if err != nil {
 		return err
@@ -77,15 +77,19 @@ func (g *gatewayClient) postTransfer(ctx context.Context, id receipt.ID, destina
 	return nil
 }
 
-// moveUntil passes state from ledger to ledger until end, and returns the latencies. They
-// run from each transfer's scheduled time, unless interval is 0: then it follows the previous one.
+// moveUntil passes state from ledger to ledger until end, and returns the latencies. With an interval, each
+// transfer is a sale, whose latency runs from its scheduled time. Otherwise it follows the previous one, and keeps the owner.
 func (g *gatewayClient) moveUntil(ctx context.Context, state receipt.State, start, end time.Time, interval time.Duration) (latencies []time.Duration, err error) {
 	for ledger := int(state.Controller); err == nil && start.Before(end); {
+		ownerFields := ""
+		if interval > 0 {
+			ownerFields = fmt.Sprintf(`,"from_owner":%q,"to_owner":%q`, gatewayOwners[len(latencies)%2], gatewayOwners[(len(latencies)+1)%2])
+		}
 		time.Sleep(time.Until(start))
 		ledger = (ledger + 1) % *ledgerCount
-		err = g.postTransfer(ctx, state.ID, ledger)
+		err = g.postTransfer(ctx, state.ID, ledger, ownerFields)
 		for errors.Is(err, client.ErrOverloaded) && timing.Sleep(ctx, pollInterval) {
-			err = g.postTransfer(ctx, state.ID, ledger)
+			err = g.postTransfer(ctx, state.ID, ledger, ownerFields)
 		}
 		latencies = append(latencies, time.Since(start))
 		start = start.Add(cmp.Or(interval, time.Since(start)))

@@ -1,10 +1,11 @@
 package gateway
 
 import (
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"net/http"
+
+	json "github.com/goccy/go-json"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"

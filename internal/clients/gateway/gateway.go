@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"embed"
 	"io"
+	"maps"
 	"net/http"
 	"path/filepath"
 	"sync"
@@ -71,12 +72,9 @@ func NewHandler(connection *client.Client, profile identity.Profile, token strin
 		log.waitUntilWritten()
 		return g.settler.store.Close()
 	}
-	securityPolicy := buildSecurityPolicy()
+	commonHeaders := http.Header{"Content-Security-Policy": {buildSecurityPolicy()}, "X-Content-Type-Options": {"nosniff"}, "Cache-Control": {"no-store"}}
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		header := response.Header()
-		header.Set("Content-Security-Policy", securityPolicy)
-		header.Set("X-Content-Type-Options", "nosniff")
-		header.Set("Cache-Control", "no-store")
+		maps.Copy(response.Header(), commonHeaders)
 		normalizeRoot(request)
 		log.observeRequest(mux, response, request)
 	}), closeHandler

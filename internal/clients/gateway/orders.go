@@ -18,15 +18,20 @@ const defaultOutcomeTimeout = 5 * time.Second
 func (g *gateway) submitOperation(newOperation func() wallet.Operation) handler {
 	return func(request *http.Request) (any, error) {
 		ctx, current := request.Context(), getCall(request)
+		operation := newOperation()
+		decodeError := decodeBody(request, operation)
 		build := func() (*client.Request, error) {
-			operation := newOperation()
-			err := decodeBody(request, operation)
-			if err != nil {
-				return nil, err
+			if decodeError != nil {
+				return nil, decodeError
 			}
 			return current.buildRoutableRequest(ctx, operation)
 		}
-		keyed, err := parseKeyedOperation(request, newOperation())
+		keyed, err := parseKeyedOperation(request, func() (receipt.Digest, error) {
+			if decodeError != nil { // An earlier release may have accepted the body.
+				return computeFingerprint(request.URL.Path, current.body, newOperation())
+			}
+			return hashOperation(request.URL.Path, operation)
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -43,8 +48,8 @@ func (g *gateway) submitOperation(newOperation func() wallet.Operation) handler 
 	}
 }
 
-// parseKeyedOperation returns nil for a request without an idempotency key. It decodes the body into the empty operation, and sets no build function.
-func parseKeyedOperation(request *http.Request, operation wallet.Operation) (*keyedOperation, error) {
+// parseKeyedOperation returns nil for a request without an idempotency key. It sets no build function.
+func parseKeyedOperation(request *http.Request, getFingerprint func() (receipt.Digest, error)) (*keyedOperation, error) {
 	keys, current := request.Header.Values("Idempotency-Key"), getCall(request)
 	if len(keys) == 0 {
 		return nil, nil
@@ -52,7 +57,7 @@ func parseKeyedOperation(request *http.Request, operation wallet.Operation) (*ke
 	if len(keys) > 1 {
 		return nil, wallet.NewInputError("header Idempotency-Key is given %d times, expected once", len(keys))
 	}
-	fingerprint, err := computeFingerprint(request.URL.Path, current.body, operation)
+	fingerprint, err := getFingerprint()
 	if err != nil {
 		return nil, wallet.NewInputError("body: %w", err)
 	}

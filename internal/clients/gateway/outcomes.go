@@ -63,6 +63,10 @@ func (s *settler) sendRequest(ctx context.Context, request *client.Request, isSt
 
 // awaitSave returns outcome once it is stored. A saved trade is Pending unless its proof is durable.
 func (s *settler) awaitSave(ctx context.Context, request *client.Request, outcome client.Outcome, isStored bool) client.Outcome {
+	storeError := s.storeOutcome(ctx, request, &outcome, isStored)
+	if storeError == nil {
+		return outcome
+	}
 	waitContext, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
 	defer context.AfterFunc(ctx, func() {
@@ -71,23 +75,25 @@ func (s *settler) awaitSave(ctx context.Context, request *client.Request, outcom
 	})()
 	saved := outcome
 	saved.Receipts = slices.Clone(outcome.Receipts) // The caller changes them while an abandoned save continues.
-	_, err := timing.AwaitCall(waitContext, func() (struct{}, error) { return struct{}{}, s.saveOutcome(request, &saved, isStored) })
+	isInterrupted := ctx.Err() != nil
+	_, err := timing.AwaitCall(waitContext, func() (struct{}, error) {
+		if isInterrupted {
+			storeError = s.storeOutcome(context.Background(), request, &saved, isStored)
+		}
+		return struct{}{}, s.maybeSaveProofFile(storeError, request, &saved)
+	})
 	if err != nil && outcome.IsTrade() {
 		return client.Outcome{OrderID: outcome.OrderID, Reference: outcome.Reference, Cause: fmt.Errorf("the gateway has not stored the order's proof yet: %w", err)}
 	}
 	return outcome
 }
 
-// saveOutcome writes the proof of a trade to a file if the store does not take it, so that
-// operations without a key do not depend on another gateway. request is nil if the store could not be read.
-func (s *settler) saveOutcome(request *client.Request, outcome *client.Outcome, isStored bool) error {
-	ctx, cancel := context.WithTimeout(context.Background(), saveTimeout)
-	defer cancel()
-	err := orderstore.ErrUnavailable
-	if request != nil {
-		err = s.storeOutcome(ctx, request, outcome, isStored)
-	}
+// maybeSaveProofFile writes the proof of a trade to a file after a storeError, so that operations without a key do not depend on another gateway.
+func (s *settler) maybeSaveProofFile(storeError error, request *client.Request, outcome *client.Outcome) error {
+	err := storeError
 	if err != nil && outcome.IsTrade() {
+		ctx, cancel := context.WithTimeout(context.Background(), saveTimeout)
+		defer cancel()
 		_, err = s.client.SaveTradeProof(ctx, request, outcome)
 	}
 	if err != nil && outcome.Status == client.Saved {
@@ -96,8 +102,13 @@ func (s *settler) saveOutcome(request *client.Request, outcome *client.Outcome, 
 	return err
 }
 
-// storeOutcome also stores a Pending request, so that a lookup after a restart can add its proof.
+// storeOutcome also stores a Pending request, so that a lookup after a restart can add its proof. request is nil if the store could not be read.
 func (s *settler) storeOutcome(ctx context.Context, request *client.Request, outcome *client.Outcome, isStored bool) error {
+	if request == nil {
+		return orderstore.ErrUnavailable
+	}
+	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
+	defer cancel()
 	record := orderstore.Record{OrderID: request.ID}
 	switch {
 	case outcome.Status == client.Saved:
@@ -133,12 +144,13 @@ func (s *settler) maybeWatchOrder(request *client.Request, isStored bool) {
 		defer cancel()
 		outcome, _ := s.client.Watch(ctx, request) // After an error it is Pending.
 		if outcome.Status == client.Saved {
-			_ = s.saveOutcome(request, &outcome, isStored) // It counts a failure, and the next lookup repeats it.
+			storeError := s.storeOutcome(context.Background(), request, &outcome, isStored)
+			_ = s.maybeSaveProofFile(storeError, request, &outcome) // It counts a failure, and the next lookup repeats it.
 		}
 	}()
 }
 
-// maybeLoadProofFile sets record.Outcome if saveOutcome had to write the proof of request to a file.
+// maybeLoadProofFile sets record.Outcome if maybeSaveProofFile had to write the proof of request to a file.
 func (s *settler) maybeLoadProofFile(ctx context.Context, record *orderstore.Record, request *client.Request) {
 	if record.Outcome != nil {
 		return

@@ -128,9 +128,17 @@ func (s *settler) resolveBinding(ctx context.Context, operation *keyedOperation,
 	if bound != nil {
 		return bound, nil, nil
 	}
-	for _, header := range tradefile.ListOtherIDs(parseKey(operation.header)) {
-		otherKey, otherRecords, err := s.findRecords(ctx, header)
-		if err != nil {
+	otherIDs := tradefile.ListOtherIDs(parseKey(operation.header))
+	stored, err := s.store.FindByKeys(ctx, otherIDs)
+	if err != nil {
+		return nil, nil, err
+	}
+	for index, otherKey := range otherIDs {
+		otherRecords := stored[index]
+		switch record, err := s.version1.findRecord(ctx, otherKey); {
+		case err == nil:
+			otherKey, otherRecords = "", []orderstore.Record{record}
+		case !errors.Is(err, fs.ErrNotExist):
 			return nil, nil, err
 		}
 		if otherKey != "" {

@@ -38,7 +38,9 @@ func (g *gateway) changeTerms(newOperation func() wallet.BatchOperation) handler
 			err = wallet.CheckSyntax(change.operation)
 		}
 		if err == nil {
-			change.keyed, err = parseKeyedOperation(request, newOperation())
+			change.keyed, err = parseKeyedOperation(request, func() (receipt.Digest, error) {
+				return computeFingerprint(request.URL.Path, getCall(request).body, newOperation())
+			})
 		}
 		if err != nil {
 			return nil, err

@@ -45,6 +45,18 @@ func (d *database) lockOrder(id receipt.OrderID) *sync.Mutex {
 	return lock
 }
 
+// findByKeys returns the records of each of keys, each followed by a zero Record.
+func (d *database) findByKeys(keys []string) (all []Record, _ error) {
+	for _, key := range keys {
+		records, err := d.executeKeyCommand(&Command{Kind: commandFindByKey, Key: key})
+		if err != nil {
+			return nil, err
+		}
+		all = append(append(all, records...), Record{})
+	}
+	return all, nil
+}
+
 func (d *database) executeKeyCommand(command *Command) (current []Record, err error) {
 	key := encodeIdempotencyKey(command.Key)
 	lock := d.lockKey(key)

@@ -12,6 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// maxRetainedBatchBytes lets Pebble reuse the buffer of a batch with the proofs of a few thousand orders.
+const maxRetainedBatchBytes = 8 << 20
+
 type entry struct{ key, value []byte }
 
 // writeGroup holds the entries that arrive during one sync. Each caller adds to one group at a time, which bounds it.
@@ -78,7 +81,7 @@ func (c *committer) commitNextGroup(db *pebble.DB) error {
 	c.startedAt.Store(new(time.Now()))
 	defer c.startedAt.Store(nil)
 	slices.SortFunc(entries, func(a, b entry) int { return bytes.Compare(a.key, b.key) })
-	batch := db.NewBatch()
+	batch := db.NewBatch(pebble.WithMaxRetainedSizeBytes(maxRetainedBatchBytes))
 	defer batch.Close()
 	for _, written := range entries {
 		_ = batch.Set(written.key, written.value, nil) // Only an indexed batch can fail.

@@ -65,12 +65,14 @@ const (
 	commandSaveFirstOutcome
 	commandDeleteBefore
 	commandCheckHealth
+	commandFindByKeys
 )
 
 // Command holds the arguments of a method of Store. It is exported for net/rpc.
 type Command struct {
 	Kind     commandKind
 	Key      string
+	Keys     []string
 	OrderID  receipt.OrderID
 	Record   Record
 	Cutoff   receipt.Timestamp
@@ -81,13 +83,14 @@ type database struct {
 	directory string
 	options   *pebble.Options
 	monitor   *monitor
-	// usage is held for reading by each command, because Pebble panics once it is closed. It guards the next four fields.
+	// usage is held for reading by each command, because Pebble panics once it is closed. It guards the next five fields.
 	usage sync.RWMutex
 	// db is the generation that takes the writes. frozen has the earlier ones, the latest first.
 	db              *pebble.DB
 	committer       *committer
 	generationIndex int
 	frozen          []generation
+	filter          *keyFilter
 
 	isClosed   atomic.Bool
 	closing    chan struct{}
@@ -97,7 +100,7 @@ type database struct {
 
 // openDatabase may block for as long as background writes fail, as on a full disk. It passes their errors to reportError.
 func openDatabase(fileSystem vfs.FS, directory string, reportError func(error)) (*database, error) {
-	d := &database{directory: directory, monitor: newMonitor(reportError), closing: make(chan struct{})}
+	d := &database{directory: directory, monitor: newMonitor(reportError), closing: make(chan struct{}), filter: newKeyFilter(minFilterBytes)}
 	d.options = newOptions(fileSystem, d.monitor)
 	err := d.openFrozenGenerations()
 	if err == nil {
@@ -107,6 +110,7 @@ func openDatabase(fileSystem vfs.FS, directory string, reportError func(error)) 
 		return nil, errors.Join(err, d.closeFrozenGenerations())
 	}
 	go d.freezeDamagedGenerations()
+	go d.maintainFilter(d.filter)
 	return d, nil
 }
 
@@ -172,6 +176,8 @@ func (d *database) executeInGenerations(ctx context.Context, command *Command) (
 	switch command.Kind {
 	case commandFindByKey, commandBindKey:
 		return d.executeKeyCommand(command)
+	case commandFindByKeys:
+		return d.findByKeys(command.Keys)
 	case commandFindByOrder:
 		record, err := d.readOrder(command.OrderID)
 		return []Record{record}, err
@@ -182,7 +188,7 @@ func (d *database) executeInGenerations(ctx context.Context, command *Command) (
 	case commandDeleteBefore:
 		return nil, d.deleteBefore(ctx, command.Cutoff)
 	}
-	return nil, fmt.Errorf("command kind is %d, expected at most %d", command.Kind, commandCheckHealth)
+	return nil, fmt.Errorf("command kind is %d, expected at most %d", command.Kind, commandFindByKeys)
 }
 
 func (d *database) executeSaveCommand(command *Command) error {
@@ -237,6 +243,9 @@ func (d *database) writeRecord(record *Record, entries ...entry) error {
 	}
 	if record.Outcome != nil {
 		entries = append(entries, entry{encodeOrderKey(record.OrderID, suffixOutcome), record.Outcome})
+	}
+	for _, written := range entries {
+		d.filter.addKey(written.key)
 	}
 	return d.committer.commitEntries(d.db, entries)
 }

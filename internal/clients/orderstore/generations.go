@@ -176,6 +176,9 @@ func createDirectory(fileSystem vfs.FS, path string) error {
 
 // readLatestValue returns the value of key in the latest generation that has it, or nil.
 func (d *database) readLatestValue(key []byte) ([]byte, error) {
+	if d.filter.excludesKey(key) {
+		return nil, nil
+	}
 	value, err := readValue(d.db, key)
 	for index := 0; value == nil && err == nil && index < len(d.frozen); index++ {
 		value, err = readValue(d.frozen[index].db, key)

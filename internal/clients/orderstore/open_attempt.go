@@ -83,6 +83,9 @@ func (a *openAttempt) isRetryDue() bool {
 }
 
 func (a *openAttempt) waitForBackend(ctx context.Context) (backend, error) {
+	if a.isDone() {
+		return a.backend, a.err
+	}
 	select {
 	case <-ctx.Done():
 		return nil, ctx.Err()

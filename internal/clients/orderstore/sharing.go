@@ -17,7 +17,7 @@ import (
 
 const (
 	// The names carry the format version of the records and of the commands.
-	databaseName, socketName = "database-v1", "socket-v2"
+	databaseName, socketName = "database-v1", "socket-v3"
 	// maxSocketPathBytes fits sockaddr_un on Linux and on macOS.
 	maxSocketPathBytes = 103
 )

@@ -73,7 +73,38 @@ func New(directory string) *Store { return &Store{directory: directory, fileSyst
 // FindByKey returns the records that key is bound to, oldest first. Those bindings are durable.
 // There are several if clients with separate owners have chosen the same key.
 func (s *Store) FindByKey(ctx context.Context, key string) ([]Record, error) {
+	if s.excludesKeys(key) {
+		return nil, nil
+	}
 	return s.executeCommand(ctx, &Command{Kind: commandFindByKey, Key: key})
+}
+
+// FindByKeys returns the result of FindByKey for each of keys.
+func (s *Store) FindByKeys(ctx context.Context, keys []string) ([][]Record, error) {
+	found := make([][]Record, len(keys))
+	if len(keys) == 0 || s.excludesKeys(keys...) {
+		return found, nil
+	}
+	records, err := s.executeCommand(ctx, &Command{Kind: commandFindByKeys, Keys: keys})
+	index := 0
+	for _, record := range records {
+		if record.Exists() {
+			found[index] = append(found[index], record)
+		} else {
+			index++
+		}
+	}
+	return found, err
+}
+
+// excludesKeys is database.excludesKeys if this process has the database open. It spares a lookup its goroutine.
+func (s *Store) excludesKeys(keys ...string) bool {
+	attempt := s.getAttempt()
+	if attempt == nil || !attempt.isDone() {
+		return false
+	}
+	local, isLocal := attempt.backend.(*server)
+	return isLocal && local.excludesKeys(keys)
 }
 
 // FindByOrder returns the record of id, without Fingerprint and MatchesAllPaddings.

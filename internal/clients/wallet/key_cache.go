@@ -4,8 +4,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"sync"
 
@@ -20,33 +18,8 @@ import (
 type keyCache struct {
 	signers                  sync.Map // receipt.PublicKey to func() client.Signer
 	contacts                 sync.Map // set of receipt.PublicKey
-	names                    sync.Map // key name to keyFile
+	names                    nameCache
 	keyLoader, contactLoader directoryLoader
-}
-
-type keyFile struct {
-	info      fs.FileInfo
-	publicKey receipt.PublicKey
-}
-
-// findPublicKey decodes the key called name only if its file has changed, because that costs more than a signature.
-func (c *keyCache) findPublicKey(profile identity.Profile, name string) (receipt.PublicKey, error) {
-	path, _ := profile.KeyPath(name) // LoadKey reports both errors.
-	info, statError := os.Stat(path)
-	entry, _ := c.names.Load(name)
-	cached, isCached := entry.(keyFile)
-	if isCached && statError == nil && os.SameFile(info, cached.info) && info.ModTime().Equal(cached.info.ModTime()) {
-		return cached.publicKey, nil
-	}
-	key, err := profile.LoadKey(name)
-	if err != nil {
-		return receipt.PublicKey{}, err
-	}
-	c.addSigner(key)
-	if statError == nil {
-		c.names.Store(name, keyFile{info, identity.GetPublicKey(key)})
-	}
-	return identity.GetPublicKey(key), nil
 }
 
 func (c *keyCache) addSigner(key ed25519.PrivateKey) {

@@ -43,7 +43,7 @@ func (w *Wallet) parseRecipient(text string) (receipt.PublicKey, error) {
 	if err != nil {
 		return receipt.PublicKey{}, err
 	}
-	if err := publicKey.Validate(); err != nil {
+	if err := validateKey(publicKey); err != nil {
 		return receipt.PublicKey{}, newValueError(fmt.Errorf("%w; use the owner's address (%s...)", err, receipt.AddressPrefix))
 	}
 	if !strings.EqualFold(text, publicKey.String()) {
@@ -86,7 +86,16 @@ func (w *Wallet) parseCurrentOwner(text string) (receipt.PublicKey, error) {
 
 // resolveName returns the public key of the key or contact called name.
 func (w *Wallet) resolveName(name string) (receipt.PublicKey, error) {
-	key, keyError := w.getKeyCache().findPublicKey(w.Profile, name)
+	return w.getKeyCache().names.resolveName(w.Profile, name, w.loadName)
+}
+
+func (w *Wallet) loadName(name string) (receipt.PublicKey, error) {
+	var key receipt.PublicKey
+	privateKey, keyError := w.Profile.LoadKey(name)
+	if keyError == nil {
+		w.getKeyCache().addSigner(privateKey)
+		key = identity.GetPublicKey(privateKey)
+	}
 	contact, contactError := w.Profile.LoadContact(name)
 	hasContact := !errors.Is(contactError, identity.ErrContactNotFound)
 	switch {

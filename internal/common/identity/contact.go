@@ -28,7 +28,7 @@ type Contact struct {
 
 // AddContact saves contact. If its name is taken, the error matches fs.ErrExist.
 func (p Profile) AddContact(contact Contact) error {
-	path, err := p.getNamedPath(contactDirectory, contact.Name, contactFileSuffix)
+	path, err := p.GetContactPath(contact.Name)
 	if err != nil {
 		return err
 	}
@@ -43,7 +43,7 @@ func (p Profile) AddContact(contact Contact) error {
 
 // LoadContact reads the contact called name.
 func (p Profile) LoadContact(name string) (Contact, error) {
-	path, err := p.getNamedPath(contactDirectory, name, contactFileSuffix)
+	path, err := p.GetContactPath(name)
 	if err != nil {
 		return Contact{}, err
 	}
@@ -63,12 +63,17 @@ func (p Profile) ListContacts() ([]Contact, error) {
 	return loadNamedFiles(p.GetContactDirectory(), contactFileSuffix, p.LoadContact)
 }
 
+// GetContactPath returns the file of the contact called name.
+func (p Profile) GetContactPath(name string) (string, error) {
+	return p.getNamedPath(contactDirectory, name, contactFileSuffix)
+}
+
 // GetContactDirectory returns the directory that has one file per contact.
 func (p Profile) GetContactDirectory() string { return filepath.Join(p.Directory, contactDirectory) }
 
 // RemoveContact deletes the contact called name.
 func (p Profile) RemoveContact(name string) error {
-	path, err := p.getNamedPath(contactDirectory, name, contactFileSuffix)
+	path, err := p.GetContactPath(name)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,79 @@
+package wallet
+
+import (
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const validKeyCount = 1 << 12
+
+// validKeys has keys that have passed Validate, indexed by their first bytes.
+var validKeys [validKeyCount]atomic.Pointer[receipt.PublicKey]
+
+// nameCache keeps resolved names, because decoding a key file costs more than a signature.
+type nameCache struct {
+	// names maps the name of a key or contact to its *resolvedName.
+	names sync.Map
+}
+
+type resolvedName struct {
+	publicKey    receipt.PublicKey
+	key, contact fileVersion
+}
+
+// fileVersion has a nil info if the file is absent or unreadable.
+type fileVersion struct {
+	path string
+	info fs.FileInfo
+}
+
+func readFileVersion(path string, _ error) fileVersion {
+	info, _ := os.Stat(path) // The read of the file reports both errors.
+	return fileVersion{path, info}
+}
+
+func (v *fileVersion) isCurrent() bool {
+	info, err := os.Stat(v.path)
+	if v.info == nil {
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	return err == nil && os.SameFile(info, v.info) && info.ModTime().Equal(v.info.ModTime())
+}
+
+// resolveName calls load unless the key and the contact called name are unchanged since it has succeeded.
+func (c *nameCache) resolveName(profile identity.Profile, name string, load func(string) (receipt.PublicKey, error)) (receipt.PublicKey, error) {
+	entry, _ := c.names.Load(name)
+	cached, isCached := entry.(*resolvedName)
+	if isCached && cached.key.isCurrent() && cached.contact.isCurrent() {
+		return cached.publicKey, nil
+	}
+	key, contact := readFileVersion(profile.KeyPath(name)), readFileVersion(profile.GetContactPath(name))
+	// A contact that is replaced at once can get the same inode and time.
+	isStable := contact.info == nil || time.Since(contact.info.ModTime()) > modificationTimeResolution
+	publicKey, err := load(name)
+	if err == nil && isStable {
+		c.names.Store(name, &resolvedName{publicKey, key, contact})
+	}
+	return publicKey, err
+}
+
+// validateKey is publicKey.Validate.
+func validateKey(publicKey receipt.PublicKey) error {
+	slot := &validKeys[binary.LittleEndian.Uint32(publicKey[:])%validKeyCount]
+	if cached := slot.Load(); cached != nil && *cached == publicKey {
+		return nil
+	}
+	err := publicKey.Validate()
+	if err == nil {
+		slot.Store(new(publicKey))
+	}
+	return err
+}
