@@ -48,19 +48,30 @@ func getAttestationOffset(windowEnd uint64) int64 {
 }
 
 // readDigests returns those of the compact entries from lastHeight down to firstHeight.
-// isCertified reports whether the header at firstHeight covers its entry.
-func (a *attester) readDigests(firstHeight, lastHeight uint64) (digests [][32]byte, isCertified bool, _ error) {
+func (a *attester) readDigests(firstHeight, lastHeight uint64) (digests [][32]byte, _ error) {
 	if firstHeight > lastHeight {
-		return nil, false, nil
+		return nil, nil
 	}
 	for entry, err := range compaction.IterateEntries(firstHeight, lastHeight, a.store.ReadEntry) {
 		if err != nil {
-			return nil, false, err
+			return nil, err
 		}
 		compaction.RemoveUncertifiedOutlines(&entry)
-		digests, isCertified = append(digests, entry.Digest()), entry.Height == firstHeight && compaction.HasCertifiedContents(&entry)
+		digests = append(digests, entry.Digest())
 	}
-	return digests, isCertified, nil
+	return digests, nil
+}
+
+// isEntryCertified reports whether the header at height covers its entry.
+func (a *attester) isEntryCertified(height uint64) (bool, error) {
+	entry, err := a.store.ReadEntry(height)
+	if err != nil || entry.IsCompact {
+		return err == nil && compaction.HasCertifiedContents(&entry), err
+	}
+	certified, err := proof.ParseCertifiedHeader(entry.CertifiedHeader)
+	header := certified.Header
+	compaction.ComputeContentsDigest(entry.Block).StoreIn(&header)
+	return header == certified.Header, err
 }
 
 // hashWindow takes the digests of a window's entries, which cover their heights.
@@ -78,7 +89,7 @@ func (a *attester) signWindow(windowEnd uint64) []byte {
 	if windowEnd == 0 || windowEnd%windowBlocks != 0 || windowEnd > a.store.CommittedHeight() {
 		return nil
 	}
-	digests, _, err := a.readDigests(compaction.GetWindowStart(windowEnd), windowEnd)
+	digests, err := a.readDigests(compaction.GetWindowStart(windowEnd), windowEnd)
 	if err != nil {
 		return nil
 	}
@@ -119,11 +130,11 @@ func (a *attester) attachAttestations(response *Message) {
 	if err != nil || len(records) < size {
 		return
 	}
-	response.Digests, _, err = a.readDigests(lastHeight+1, lastEnd)
+	response.Digests, err = a.readDigests(lastHeight+1, lastEnd)
 	if err != nil {
 		return
 	}
-	earlier, _, _ := a.readDigests(compaction.GetWindowStart(firstHeight), firstHeight-1) // Without them, only the lowest window is unproven.
+	earlier, _ := a.readDigests(compaction.GetWindowStart(firstHeight), firstHeight-1) // Without them, only the lowest window is unproven.
 	ordered := slices.Collect(slices.Chunk(records, attestationBytes))
 	slices.Reverse(ordered)
 	response.Digests, response.Data = append(response.Digests, earlier...), slices.Concat(ordered...)

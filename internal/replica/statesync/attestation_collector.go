@@ -89,8 +89,13 @@ func (c *attestationCollector) readWindow(startTime clock.Instant) {
 	c.isBusy = true
 	c.host.RunInBackground(func() {
 		attestedCount = c.attester.countAttested(windowEnd)
-		if attestedCount == 0 {
-			digests, isCertified, err = c.attester.readDigests(compaction.GetWindowStart(windowEnd), windowEnd)
+		if attestedCount > 0 {
+			return
+		}
+		// Reading a window of large blocks takes seconds, and only those of old rules need it.
+		isCertified, err = c.attester.isEntryCertified(compaction.GetWindowStart(windowEnd))
+		if err == nil && !isCertified {
+			digests, err = c.attester.readDigests(compaction.GetWindowStart(windowEnd), windowEnd)
 		}
 	}, func(now clock.Instant) {
 		c.isBusy, c.pause = false, collectionPauseFactor*now.Sub(startTime)
