@@ -24,7 +24,7 @@ const (
 	// KindRestore goes from a source to the issuers: Order, States.
 	KindRestore
 	// KindSettleNotice is the short form of a Settle: OrderID. It goes to a source that is not an issuer, and to
-	// an issuer that has sent KindConfirmExport, unless the order has a merge and several issuers.
+	// an issuer that has sent KindConfirmExport.
 	KindSettleNotice
 	// KindDecline goes from a source or an issuer to the destination: Order (as its author has it), Reason and, if Reason.NamesIssuer, Issuer.
 	KindDecline

@@ -68,6 +68,9 @@ func produceOutputs(outputs []State, orderID OrderID, header *OrderHeader, itemI
 		produced[0].Backing = append(produced[0].Backing, states[0].Backing...)
 	case Merge:
 		err = applyMerge(&produced[0], states)
+		if err == nil {
+			err = item.checkMergedShares(produced[0].Backing, states)
+		}
 	case Split:
 		err = applySplit(produced, item.Outputs, &states[0])
 	}

@@ -75,10 +75,16 @@ type Item struct {
 	Outputs []Output
 	// Terms is nil, or has the lock or the freeze that a Transfer sets.
 	Terms *Terms
+	// mergedShares is the result of appendMergedShares in a Merge, unless an earlier release has signed it. Order.SetIssuers sets it.
+	mergedShares string
 }
 
-// extendedItemFlag shares the byte of the type. It marks an item with Terms or an Authorization.
-const extendedItemFlag = 0x80
+// These flags share the byte of the type.
+const (
+	// extendedItemFlag marks an item with Terms or an Authorization.
+	extendedItemFlag = 0x80
+	mergedSharesFlag = 0x40
+)
 
 func (i *Item) isExtended() bool {
 	return i.Terms != nil || slices.ContainsFunc(i.Inputs, func(input Input) bool { return input.Authorization != nil })
@@ -171,13 +177,20 @@ func (i *Item) decode(reader *codec.Reader) {
 
 // appendPrefix appends everything except the inputs' fields.
 func (i *Item) appendPrefix(buffer []byte) []byte {
+	typeAndFlags := byte(i.Type)
+	if i.mergedShares != "" {
+		typeAndFlags |= mergedSharesFlag
+	}
 	if i.isExtended() {
-		buffer = i.Terms.appendTo(codec.AppendCount(append(buffer, byte(i.Type)|extendedItemFlag), len(i.Inputs)))
+		buffer = i.Terms.appendTo(codec.AppendCount(append(buffer, typeAndFlags|extendedItemFlag), len(i.Inputs)))
 		for index := range i.Inputs {
 			buffer = i.Inputs[index].Authorization.appendTo(buffer)
 		}
 	} else {
-		buffer = codec.AppendCount(append(buffer, byte(i.Type)), len(i.Inputs))
+		buffer = codec.AppendCount(append(buffer, typeAndFlags), len(i.Inputs))
+	}
+	if i.mergedShares != "" {
+		buffer = codec.AppendString(buffer, i.mergedShares)
 	}
 	if i.Type != Split {
 		return append(buffer, i.Owner[:]...)
@@ -201,14 +214,20 @@ func (i *Item) decodeExtension(reader *codec.Reader) {
 }
 
 func (i *Item) decodePrefix(reader *codec.Reader) {
-	typeAndFlag := reader.ReadUint8()
-	i.Type, i.Terms = ItemType(typeAndFlag&^extendedItemFlag), nil
+	typeAndFlags := reader.ReadUint8()
+	i.Type, i.Terms, i.mergedShares = ItemType(typeAndFlags&^(extendedItemFlag|mergedSharesFlag)), nil, ""
 	i.Inputs = codec.Resize(i.Inputs, reader.ReadCount("input", MaxInputs))
 	for index := range i.Inputs {
 		i.Inputs[index].Authorization = nil
 	}
-	if typeAndFlag&extendedItemFlag != 0 {
+	if typeAndFlags&extendedItemFlag != 0 {
 		i.decodeExtension(reader)
+	}
+	if typeAndFlags&mergedSharesFlag != 0 {
+		i.mergedShares = string(reader.ReadFixed(reader.ReadCount("merged share byte", maxMergedSharesSize)))
+		if i.mergedShares == "" {
+			reader.Failf("the item's merged shares are present but empty")
+		}
 	}
 	i.Owner, i.Outputs = PublicKey{}, i.Outputs[:0]
 	if i.Type != Split {

@@ -25,10 +25,11 @@ const (
 // NamesIssuers is false for a header that an earlier release has signed, and before SetIssuers.
 func (h *OrderHeader) NamesIssuers() bool { return !h.Issuers.IsEmpty() }
 
-// SetIssuers completes the header from the states of all the inputs. It must follow the last change to Items.
+// SetIssuers completes the header and each Merge from the states of all the inputs. It must follow the last change to Items.
 func (o *Order) SetIssuers(states []State) {
 	o.Header.Issuers, o.Header.inputCounts = countInputsByIssuer(states)
 	o.Header.routingKey = o.computeRoutingKey()
+	o.declareMergedShares(states)
 }
 
 // HasIssuersOf reports whether h has exactly the issuers of states, which are all the inputs.
@@ -112,6 +113,11 @@ func (o *Order) validateIssuers(ledgerCount int, isComplete bool) error {
 	header, expectedKey := &o.Header, byte(0)
 	if isComplete {
 		expectedKey = o.computeRoutingKey()
+	}
+	for index := range o.Items {
+		if item := &o.Items[index]; (item.mergedShares != "") != (item.Type == Merge && header.NamesIssuers()) {
+			return fmt.Errorf("item %d does not match the header; call SetIssuers after the last change to the items", index)
+		}
 	}
 	switch {
 	case !header.NamesIssuers():

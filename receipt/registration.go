@@ -7,7 +7,7 @@ import (
 )
 
 // HashRegisteredOutputs returns what issuer certifies when it registers an order with these outputs, given in order.
-// It covers only that issuer's share of each, because an issuer knows no more of a merge whose destination is lost.
+// It covers only that issuer's share of each, because an issuer has verified no more of a merge.
 func HashRegisteredOutputs(outputs []State, issuer label.LedgerID) Digest {
 	buffer := append(make([]byte, 0, preimage.BufferSize), preimage.OutputsTag...)
 	for index := range outputs {

@@ -20,7 +20,7 @@ const (
 
 // The markers of terms in the encodings of packages receipt and message.
 const (
-	extendedItemFlag                                 = 0x80
+	extendedItemFlag, mergedSharesFlag               = 0x80, 0x40
 	termsHaveLock, termsHaveFreeze, termsHaveWarrant = 1, 2, 4
 	termsPrefix, holderMarker                        = "\x7f", "\x80\x80\x04"
 )
@@ -207,10 +207,14 @@ func (s *fieldScanner) scanItemProof(itemCount int) {
 
 func (s *fieldScanner) scanItem(isPartial bool) receipt.ItemType {
 	typeAndFlag, inputCount := s.readByte(), s.readCount()
-	itemType := receipt.ItemType(typeAndFlag &^ extendedItemFlag)
+	itemType := receipt.ItemType(typeAndFlag &^ (extendedItemFlag | mergedSharesFlag))
 	if typeAndFlag&extendedItemFlag != 0 {
 		s.scanTerms()
 		s.scanAuthorizations(inputCount)
+	}
+	if start := s.offset; typeAndFlag&mergedSharesFlag != 0 {
+		s.skipBytes()
+		s.finishString(start)
 	}
 	if itemType == receipt.Split {
 		for range s.readCount() {

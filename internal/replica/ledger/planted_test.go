@@ -108,7 +108,9 @@ func TestPlantedTransferBugs(t *testing.T) {
 		{"input_count", "issuer/reservation.go", "len(v.inputs) == v.inputCount && ", ""},
 		{"declined_step", "issuer/statements.go", "r.step.isDeclined || r.step.outline.mode != receipt.ModeFast", "false"},
 		{"author_of_notice", "issuer/registration.go", "case reserved.destination != author:", "case false:"},
-		{"first_input_of_merge", "issuer/registration.go", "input.position.Index > 0", "false"},
+		{"first_input_of_merge", "issuer/step.go", "source.Position.Index == firstInput", "true"},
+		{"excess_merged_share", "issuer/registration.go", "return remainder == 0", "return true"},
+		{"short_merged_share", "issuer/registration.go", " || share.Backing[0].Quantity > remainder {\n\t\t\treturn false", " || share.Backing[0].Quantity > remainder {\n\t\t\treturn true"},
 		{"author_of_forget", "issuer/registration.go", "label.LedgerID(value[0]) == forget.Author", "len(value) > 0"},
 		{"acknowledged_settle", "destination/pruning.go", "if isAcknowledged {", "if isAcknowledged || true {"},
 	} {

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
@@ -156,7 +157,9 @@ func (s *script) defineState(a *arguments) {
 		state = s.findState(original)
 	} else if orderName := a.getString("output-of", ""); orderName != "" {
 		order := s.orders[orderName]
-		outputs, err := receipt.ApplyOrder(order.id, &order.request.Order, order.states)
+		corrected := receipt.Order{Header: order.request.Order.Header, Items: slices.Clone(order.request.Order.Items)}
+		corrected.SetIssuers(order.states) // The script may have counted other states.
+		outputs, err := receipt.ApplyOrder(order.id, &corrected, order.states)
 		s.requireNoError(err)
 		state = outputs[0]
 	} else if sameID := a.getString("id", ""); sameID != "" {

@@ -149,9 +149,6 @@ func (r *Rules) sendSettles(s *settlement, order *waitingOrder) {
 	first := s.exports[0]
 	issuers := first.Order.Header.Issuers
 	needsStates := issuers.Subtract(order.reservedBy)
-	if issuers.Len() > 1 && first.Order.HasItemType(receipt.Merge) {
-		needsStates = issuers
-	}
 	if !needsStates.IsEmpty() {
 		s.encodedOrder = first.Order.AppendWithStates(s.encodedOrder[:0], s.states)
 		r.SendToIssuers(needsStates, &message.Message{Kind: message.KindSettle, OrderID: s.orderID, Order: first.Order, States: s.states}, s.encodedOrder, nil)

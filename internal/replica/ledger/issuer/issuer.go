@@ -83,12 +83,13 @@ type Rules struct {
 	stepCheckCount int
 
 	// Reused buffers. None keeps its contents from one step to the next.
-	step        step
-	entry       entry
-	record      state.Record
-	outputs     []receipt.State
-	views       []message.ReceiptView
-	valueBuffer []byte
+	step          step
+	entry         entry
+	record        state.Record
+	outputs       []receipt.State
+	mergedBacking receipt.Backing
+	views         []message.ReceiptView
+	valueBuffer   []byte
 }
 
 // NewRules returns the rules that execute in context.

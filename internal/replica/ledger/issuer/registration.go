@@ -2,7 +2,6 @@ package issuer
 
 import (
 	"encoding/binary"
-	"math/bits"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
@@ -27,11 +26,11 @@ func (r *Rules) HandleSettleNotice(author label.LedgerID, orderID *receipt.Order
 			}
 		}
 	case reserved.destination != author:
-	case reserved.hasPartialOutputs || !reserved.isComplete():
+	case reserved.hasInvalidOutputs || !reserved.isComplete():
 		r.Output.AddIndexKey(indexkey.ForOrder(*orderID)) // It can be evidence.
 	case !r.settleReservation(r.loadReservation(orderID)):
 		r.Output.AddIndexKey(indexkey.ForOrder(*orderID))
-		reserved.hasPartialOutputs, reserved.isModified = true, true // A repetition would decode the outputs again.
+		reserved.hasInvalidOutputs, reserved.isModified = true, true // A repetition would decode the outputs again.
 	}
 	r.retryReadySteps()
 }
@@ -53,24 +52,41 @@ func (r *Rules) settleReservation(reserved *reservation) bool {
 		return false
 	}
 	r.outputs = r.outputs[:0]
-	for index := range reserved.inputs {
-		input := &reserved.inputs[index]
-		r.outputs = appendDecodedStates(r.outputs, r.getOutputs(input))
-		if index == 0 || input.position.Item != reserved.inputs[index-1].position.Item {
-			// Under a false count, the later inputs of a merge would give a second output with the same ID.
-			if input.position.Index > 0 && !reserved.hasPartialOutputs {
-				return false
-			}
-			continue
+	for inputs := reserved.inputs; len(inputs) > 0; {
+		count := 1
+		for count < len(inputs) && inputs[count].position.Item == inputs[0].position.Item {
+			count++
 		}
-		merged, share := &r.outputs[len(r.outputs)-2], &r.outputs[len(r.outputs)-1]
-		total, carry := bits.Add64(merged.Backing[0].Quantity, share.Backing[0].Quantity, 0)
-		if carry != 0 || merged.Kind != share.Kind {
+		if !inputs[0].isMerged {
+			r.outputs = appendDecodedStates(r.outputs, r.getOutputs(&inputs[0]))
+		} else if !r.appendMergedOutput(inputs[:count]) {
 			return false
 		}
-		merged.Backing[0].Quantity, r.outputs = total, r.outputs[:len(r.outputs)-1]
+		inputs = inputs[count:]
 	}
 	return r.registerOutputs(reserved, r.outputs)
+}
+
+// appendMergedOutput adds the declared output of a merge to r.outputs, and reports whether this issuer's share of it is the sum of inputs.
+func (r *Rules) appendMergedOutput(inputs []reservedInput) bool {
+	start := len(r.outputs)
+	r.outputs = appendDecodedStates(r.outputs, r.getOutputs(&inputs[0]))
+	if len(r.outputs) == start+1 {
+		return false // Without the first input, a false count would allow a second output with the same ID.
+	}
+	r.outputs[start], r.outputs[start+1] = r.outputs[start+1], r.outputs[start]
+	remainder := r.outputs[start].SelectShare(r.ID).Backing[0].Quantity
+	for index := range inputs {
+		if index > 0 {
+			r.outputs = appendDecodedStates(r.outputs, r.getOutputs(&inputs[index]))
+		}
+		share := &r.outputs[start+1]
+		if share.Kind != r.outputs[start].Kind || share.Backing[0].Quantity > remainder {
+			return false
+		}
+		remainder, r.outputs = remainder-share.Backing[0].Quantity, r.outputs[:start+1]
+	}
+	return remainder == 0
 }
 
 func appendDecodedStates(states []receipt.State, encoded []byte) []receipt.State {

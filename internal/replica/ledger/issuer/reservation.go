@@ -51,8 +51,8 @@ func (o *orderOutline) decode(reader *codec.Reader) {
 type reservation struct {
 	orderID receipt.OrderID
 	orderOutline
-	// hasPartialOutputs means that only the long form of the Settle gives the outputs, as when a merge has other issuers' backing.
-	hasPartialOutputs bool
+	// hasInvalidOutputs means that a SettleNotice has found that the outputs cannot be registered.
+	hasInvalidOutputs bool
 	// isRecovered means that another issuer has registered the order. It counts once the destination is retired.
 	isRecovered bool
 	// outputBytes counts the outputs of all inputs that have been added.
@@ -72,8 +72,9 @@ type reservedInput struct {
 	position receipt.Position
 	source   label.LedgerID
 	phase    inputPhase
-	// outputs holds the encoded outputs of the input's item that carry this issuer's backing. For a merge it
-	// is the output with only this issuer's share of this input. If a reserved input has none, they are in Registry.reservedOutputs.
+	isMerged bool
+	// outputs holds the encoded outputs of the input's item that carry this issuer's backing. With isMerged it is the output with only this
+	// issuer's share of this input, then for the first input the whole output. If a reserved input has none, they are in Registry.reservedOutputs.
 	outputs []byte
 }
 
@@ -145,11 +146,12 @@ func (v *reservation) namesAnyOf(ledgers label.Set) bool {
 }
 
 func (v *reservation) appendTo(buffer []byte) []byte {
-	buffer = codec.AppendBool(codec.AppendBool(v.orderOutline.appendTo(buffer), v.hasPartialOutputs), v.isRecovered)
+	buffer = codec.AppendBool(codec.AppendBool(v.orderOutline.appendTo(buffer), v.hasInvalidOutputs), v.isRecovered)
 	buffer = codec.AppendCount(codec.AppendBool(buffer, v.isComplete()), v.outputBytes)
 	for index := range v.inputs {
 		input := &v.inputs[index]
-		buffer = codec.AppendBytes(append(state.AppendPosition(buffer, input.position), byte(input.source), byte(input.phase)), input.outputs)
+		buffer = append(state.AppendPosition(buffer, input.position), byte(input.source), byte(input.phase))
+		buffer = codec.AppendBytes(codec.AppendBool(buffer, input.isMerged), input.outputs)
 		buffer = append(buffer, input.id[:]...)
 	}
 	return buffer
@@ -165,13 +167,13 @@ func (v *reservation) decode(value []byte) {
 
 func (v *reservation) decodeHeader(value []byte) {
 	v.buffer, v.inputs, v.encodedInputs = v.buffer[:0], v.inputs[:0], nil
-	v.hasPartialOutputs, v.isRecovered, v.outputBytes = false, false, 0
+	v.hasInvalidOutputs, v.isRecovered, v.outputBytes = false, false, 0
 	if len(value) == 0 {
 		return
 	}
 	reader := codec.NewReader(value)
 	v.orderOutline.decode(&reader)
-	v.hasPartialOutputs, v.isRecovered, v.wasComplete, v.outputBytes = reader.ReadBool(), reader.ReadBool(), reader.ReadBool(), int(reader.ReadUvarint())
+	v.hasInvalidOutputs, v.isRecovered, v.wasComplete, v.outputBytes = reader.ReadBool(), reader.ReadBool(), reader.ReadBool(), int(reader.ReadUvarint())
 	v.encodedInputs = value[reader.Offset():]
 	state.CheckStoredValue("reservation", reader.Err())
 }
@@ -181,7 +183,7 @@ func (v *reservation) decodeInputs() {
 		v.inputs = state.ExtendSlice(v.inputs)
 		input := &v.inputs[len(v.inputs)-1]
 		input.position, input.source, input.phase = state.ReadPosition(&reader), label.LedgerID(reader.ReadUint8()), inputPhase(reader.ReadUint8())
-		input.outputs = reader.ReadBytes()
+		input.isMerged, input.outputs = reader.ReadBool(), reader.ReadBytes()
 		reader.ReadInto(input.id[:])
 		state.CheckStoredValue("reserved input", reader.Err())
 	}

@@ -143,8 +143,7 @@ func (r *Rules) applyExport(s *step, reserved *reservation) bool {
 		phase = inputDeclined
 	}
 	reserved.orderOutline = s.outline
-	reserved.hasPartialOutputs = reserved.hasPartialOutputs || s.isMerged && s.outline.issuers.Len() > 1
-	r.addInput(reserved, reservedInput{input.ID, s.positions[0], s.author, phase, s.outputs})
+	r.addInput(reserved, reservedInput{input.ID, s.positions[0], s.author, phase, s.isMerged, s.outputs})
 	if keepsID := bytes.HasPrefix(s.outputs, input.ID[:]); !keepsID || s.holder == r.ID {
 		r.recordExport(input)
 	}

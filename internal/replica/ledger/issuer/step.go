@@ -154,10 +154,7 @@ func (r *Rules) completeExportStep(export *block.Message, source *transition.Ste
 		s.isDeclined = !isAllowed || r.mustDeclineDeadline(export)
 	}
 	if s.isMerged {
-		share := input.SelectShare(r.ID)
-		share.ID, share.Version, share.Terms = receipt.DeriveID(export.OrderID, receipt.Position{Item: source.Position.Item}), 0, nil
-		share.Owner, share.Controller, share.Origin = item.Owner, s.holder, export.OrderID.Origin()
-		s.outputs = share.AppendTo(s.outputs)
+		r.completeMergeStep(export, source)
 		return
 	}
 	var err error
@@ -167,6 +164,25 @@ func (r *Rules) completeExportStep(export *block.Message, source *transition.Ste
 		if r.outputs[index].Backing.Contains(r.ID) {
 			s.outputs = r.outputs[index].AppendTo(s.outputs)
 		}
+	}
+}
+
+// completeMergeStep gives this issuer's first input of a merge the declared output, and each input its own share of that.
+func (r *Rules) completeMergeStep(export *block.Message, source *transition.Step) {
+	s, output := &r.step, source.States[0].SelectShare(r.ID)
+	var firstInput int
+	var err error
+	r.mergedBacking, firstInput, err = source.Item.DecodeMergedBacking(r.mergedBacking, r.ID)
+	if err != nil || source.Position.Index < firstInput || !r.mergedBacking.Issuers().IsSubsetOf(s.outline.issuers) {
+		s.isDeclined, s.hasInvalidItem = true, true
+		return
+	}
+	output.ID, output.Version, output.Terms = receipt.DeriveID(export.OrderID, receipt.Position{Item: source.Position.Item}), 0, nil
+	output.Owner, output.Controller, output.Origin = source.Item.Owner, s.holder, export.OrderID.Origin()
+	s.outputs = output.AppendTo(s.outputs)
+	if source.Position.Index == firstInput {
+		output.Backing = r.mergedBacking
+		s.outputs = output.AppendTo(s.outputs)
 	}
 }
 
