@@ -1,6 +1,8 @@
 package api
 
 import (
+	"slices"
+
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -32,3 +34,14 @@ func (s *RetiredStep) IsTransfer() bool { return s.Type == receipt.Transfer.Stri
 
 // MaxRetiredTransfers is the number of the latest transfers that one QueryRetiredSteps examines.
 const MaxRetiredTransfers = 1024
+
+// AddInputs adds those of ids that a merge lacks, up to receipt.MaxInputs, and reports whether there were any.
+func (s *RetiredStep) AddInputs(ids []receipt.ID) bool {
+	previousCount := len(s.Inputs)
+	for _, id := range ids {
+		if s.Type == receipt.Merge.String() && len(s.Inputs) < receipt.MaxInputs && !slices.Contains(s.Inputs, id) {
+			s.Inputs = append(s.Inputs, id)
+		}
+	}
+	return len(s.Inputs) > previousCount
+}

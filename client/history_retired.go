@@ -24,13 +24,13 @@ type retiredStepSearch struct {
 	unqueried []receipt.ID
 	// isDescendant holds the history's receipt and those made from it.
 	isAdded, isDescendant map[receipt.ID]bool
-	// isListed holds the first output of each step.
-	isListed map[message.ReceiptVersion]bool
+	// stepIndexes maps the first output of each step to its index in History.RetiredSteps.
+	stepIndexes map[message.ReceiptVersion]int
 }
 
 func newRetiredStepSearch(c *Client, history *History, id receipt.ID) *retiredStepSearch {
 	return &retiredStepSearch{
-		client: c, history: history, id: id, isAdded: map[receipt.ID]bool{}, isDescendant: map[receipt.ID]bool{id: true}, isListed: map[message.ReceiptVersion]bool{},
+		client: c, history: history, id: id, isAdded: map[receipt.ID]bool{}, isDescendant: map[receipt.ID]bool{id: true}, stepIndexes: map[message.ReceiptVersion]int{},
 	}
 }
 
@@ -56,10 +56,17 @@ func (s *retiredStepSearch) maybeAddStep(step api.RetiredStep, visitAncestor fun
 		return
 	}
 	output := message.ReceiptVersion{ID: step.Outputs[0], Version: step.Version}
-	if s.isListed[output] || step.IsTransfer() && (output.ID != s.id && s.isDescendant[output.ID] || len(s.isListed) >= MaxHistoryEvents) {
+	index, isListed := s.stepIndexes[output]
+	switch {
+	case isListed && (step.IsTransfer() || !s.history.RetiredSteps[index].AddInputs(step.Inputs)):
 		return
+	case isListed: // Each issuer of a merge may know only its own inputs.
+		step = s.history.RetiredSteps[index]
+	case step.IsTransfer() && (output.ID != s.id && s.isDescendant[output.ID] || len(s.stepIndexes) >= MaxHistoryEvents):
+		return
+	default:
+		s.stepIndexes[output], s.history.RetiredSteps = len(s.history.RetiredSteps), append(s.history.RetiredSteps, step)
 	}
-	s.isListed[output], s.history.RetiredSteps = true, append(s.history.RetiredSteps, step)
 	if step.IsTransfer() {
 		return
 	}

@@ -85,6 +85,13 @@ func (c *Client) explainFromLedgers(ctx context.Context, request *Request, outco
 	}
 	ctx, cancel := context.WithTimeout(ctx, inputSearchTimeout)
 	defer cancel()
+	if request.Order.IsAbbreviated() {
+		whole := &Request{ID: request.ID}
+		if c.fetchSignedOrder(ctx, request.Order.Items[0].Inputs[0].Source, whole) != nil {
+			return
+		}
+		request = whole
+	}
 	sources, _ := request.getRoute()
 	var states []receipt.State
 	for source := range sources.All() {

@@ -49,6 +49,7 @@ func (c *Client) SubmitAsync(ctx context.Context, request *Request, done func(Ou
 		done(Outcome{OrderID: request.ID}, err)
 		return
 	}
+	op.Abbreviations = request.EncodeAbbreviations()
 	sources, decider := request.getRoute()
 	unchecked := c.listUncheckedLedgers(sources, decider)
 	if unchecked.IsEmpty() || request.AllowUnavailable {

@@ -93,7 +93,7 @@ func (c *Client) fetchExport(ctx context.Context, destination, source label.Ledg
 		for _, state := range export.States {
 			states[state.Digest()] = state
 		}
-		for _, input := range request.Order.Inputs {
+		for _, input := range export.Order.Inputs {
 			if _, found := states[input.Digest]; input.Source == source && !found {
 				return fmt.Errorf("%w: the Export of ledger %d lacks the state of input %v", ErrNotFound, source, input.ID)
 			}
@@ -107,7 +107,7 @@ func (c *Client) collectSignatures(ctx context.Context, sources label.Set, reque
 	var firstError error
 	for source := range sources.All() {
 		err := c.fetchSignedOrder(ctx, source, request)
-		if err == nil && request.checkSignersComplete() == nil {
+		if err == nil && request.checkSignersComplete() == nil && !request.Order.IsAbbreviated() {
 			return nil
 		}
 		firstError = cmp.Or(firstError, err)
@@ -127,10 +127,12 @@ func (c *Client) fetchSignedOrder(ctx context.Context, source label.LedgerID, re
 }
 
 func (c *Client) addSignedOrder(request *Request, source label.LedgerID, content *message.Request) error {
-	if content.ComputeID(c.Network()) != request.ID {
+	if content.ComputeID(c.Network()) != request.ID || !content.Order.IsWholeFor(source) {
 		return fmt.Errorf("%w: a replica returned another request than %v", ErrNotFound, request.ID)
 	}
-	request.Kind, request.Order = content.Kind, content.Order
+	if request.Kind == 0 || !content.Order.IsAbbreviated() {
+		request.Kind, request.Order = content.Kind, content.Order
+	}
 	for index := range content.Signatures {
 		_ = request.addVerifiedSignatures(content.Signatures[index : index+1]) // A source checks only those for its own inputs.
 	}

@@ -257,6 +257,22 @@ func (r *Request) AppendTo(buffer []byte) []byte {
 	return append(buffer, accountSignatures...)
 }
 
+// EncodeAbbreviations returns a shorter encoding of the valid request r for each source of its order that does not need all inputs.
+func (r *Request) EncodeAbbreviations() (bySource map[label.LedgerID][]byte) {
+	if r.Kind != RequestOrder || len(r.Order.Items[0].Inputs) == 1 {
+		return nil
+	}
+	var buffer []byte
+	for source, order := range r.Order.IterateAbbreviations() {
+		if bySource == nil {
+			bySource = make(map[label.LedgerID][]byte, r.Order.Sources().Len())
+		}
+		buffer = appendSignatures(order.AppendTo(append(buffer[:0], byte(r.Kind))), order, r.Signatures)
+		bySource[source] = slices.Clone(buffer)
+	}
+	return bySource
+}
+
 func (r *Request) appendUnsigned(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, byte(r.Kind), byte(r.Ledger)), uint64(r.Deadline))
 	buffer = codec.AppendString(buffer, r.Reference)

@@ -38,6 +38,20 @@ func (i *Input) decode(reader *codec.Reader) {
 	reader.ReadInto(i.Owner[:])
 }
 
+// decodeFromState appends the state that stands for i to states. Digest stays zero unless hashesState is true.
+func (i *Input) decodeFromState(reader *codec.Reader, states []State, hashesState bool) []State {
+	states = codec.Resize(states, len(states)+1)
+	state := &states[len(states)-1]
+	state.decode(reader)
+	i.Source, i.Digest = state.Controller, Digest{}
+	i.ID = state.ID
+	i.Owner = state.Owner
+	if hashesState {
+		i.Digest = state.Digest()
+	}
+	return states
+}
+
 // Output is one part of a Split.
 type Output struct {
 	Owner   PublicKey `json:"owner"`
@@ -77,6 +91,8 @@ type Item struct {
 	Terms *Terms
 	// mergedShares is the result of appendMergedShares in a Merge, unless an earlier release has signed it. Order.SetIssuers sets it.
 	mergedShares string
+	// inputProof is empty unless the order IsAbbreviated.
+	inputProof []merkle.Hash
 }
 
 // These flags share the byte of the type.
@@ -151,6 +167,9 @@ func (i *Item) validate(ledgerCount int) error {
 }
 
 func (i *Item) computeLeafHash() merkle.Hash {
+	if i.mergedShares != "" {
+		return i.computeMergeHash()
+	}
 	if i.Type != Transfer {
 		// A larger stack buffer keeps a ten-way merge or split off the heap.
 		return hashing.Sum256(i.AppendTo(append(make([]byte, 0, 1<<10), preimage.ItemTag...)))
@@ -161,6 +180,10 @@ func (i *Item) computeLeafHash() merkle.Hash {
 // AppendTo appends the canonical encoding of i.
 func (i *Item) AppendTo(buffer []byte) []byte {
 	buffer = i.appendPrefix(buffer)
+	if i.mergedShares != "" {
+		buffer, _ = i.appendMergeInputs(buffer, nil)
+		return buffer
+	}
 	for index := range i.Inputs {
 		buffer = i.Inputs[index].appendTo(buffer)
 	}
@@ -170,6 +193,10 @@ func (i *Item) AppendTo(buffer []byte) []byte {
 // decode reads the canonical encoding into i, reusing its slices.
 func (i *Item) decode(reader *codec.Reader) {
 	i.decodePrefix(reader)
+	if i.mergedShares != "" {
+		i.decodeMergeInputs(reader, nil, false)
+		return
+	}
 	for index := range i.Inputs {
 		i.Inputs[index].decode(reader)
 	}
@@ -190,7 +217,7 @@ func (i *Item) appendPrefix(buffer []byte) []byte {
 		buffer = codec.AppendCount(append(buffer, typeAndFlags), len(i.Inputs))
 	}
 	if i.mergedShares != "" {
-		buffer = codec.AppendString(buffer, i.mergedShares)
+		buffer = i.appendInputOutline(codec.AppendString(buffer, i.mergedShares))
 	}
 	if i.Type != Split {
 		return append(buffer, i.Owner[:]...)
@@ -228,8 +255,9 @@ func (i *Item) decodePrefix(reader *codec.Reader) {
 		if i.mergedShares == "" {
 			reader.Failf("the item's merged shares are present but empty")
 		}
+		i.decodeInputOutline(reader)
 	}
-	i.Owner, i.Outputs = PublicKey{}, i.Outputs[:0]
+	i.Owner, i.Outputs, i.inputProof = PublicKey{}, i.Outputs[:0], i.inputProof[:0]
 	if i.Type != Split {
 		reader.ReadInto(i.Owner[:])
 		return

@@ -126,8 +126,11 @@ func (o *Order) ComputeID(network NetworkID) OrderID {
 }
 
 func (o *Order) appendLeafHashes(leaves []merkle.Hash) []merkle.Hash {
-	if len(o.Items) == 1 {
-		return append(leaves, o.Items[0].computeLeafHash())
+	if len(o.Items) == 1 || slices.ContainsFunc(o.Items, func(item Item) bool { return item.mergedShares != "" }) {
+		for index := range o.Items {
+			leaves = append(leaves, o.Items[index].computeLeafHash())
+		}
+		return leaves
 	}
 	const itemsPerBatch = 16
 	var inputs [itemsPerBatch][]byte
@@ -266,6 +269,9 @@ func (o *Order) validate(ledgerCount int, isComplete bool) error {
 		if err := o.Items[index].validate(ledgerCount); err != nil {
 			return fmt.Errorf("%w: item %d: %w", ErrMalformedOrder, index, err)
 		}
+		if len(o.Items[index].inputProof) > 0 && (len(o.Items) > 1 || !isComplete) {
+			return fmt.Errorf("%w: item %d is abbreviated, but is not the only one", ErrMalformedOrder, index)
+		}
 		outputCount += o.Items[index].OutputCount()
 		signerCount += o.Items[index].countSigners()
 	}
@@ -294,8 +300,10 @@ func (o *Order) validate(ledgerCount int, isComplete bool) error {
 		return nil
 	}
 	ids := slices.Grow(make([]ID, 0, 16), inputCount)
-	for _, input := range o.Inputs {
-		ids = append(ids, input.ID)
+	for position, input := range o.Inputs {
+		if !o.Items[position.Item].isInputOmitted(position.Index) {
+			ids = append(ids, input.ID)
+		}
 	}
 	slices.SortFunc(ids, func(a, b ID) int { return bytes.Compare(a[:], b[:]) })
 	for index := 1; index < len(ids); index++ {

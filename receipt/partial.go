@@ -21,7 +21,7 @@ type PartialOrder struct {
 	Proof [][32]byte
 }
 
-// IsComplete reports whether p includes every item.
+// IsComplete reports whether p includes every item. Its only item can still be abbreviated.
 func (p *PartialOrder) IsComplete() bool { return p.OmittedCount == 0 }
 
 // Validate is Order.Validate for the included items.
@@ -142,6 +142,10 @@ func (p *PartialOrder) AppendWithStates(buffer []byte, states []State) []byte {
 	for itemIndex := range p.Items {
 		item := &p.Items[itemIndex]
 		buffer = item.appendPrefix(buffer)
+		if item.mergedShares != "" {
+			buffer, states = item.appendMergeInputs(buffer, states)
+			continue
+		}
 		for index := range item.Inputs {
 			hasState := len(states) > 0 && states[0].ID == item.Inputs[index].ID
 			buffer = codec.AppendBool(buffer, hasState)
@@ -166,20 +170,15 @@ func (p *PartialOrder) DecodeWithStates(encoded []byte, offset int, states []Sta
 	for itemIndex := range p.Items {
 		item := &p.Items[itemIndex]
 		item.decodePrefix(reader)
+		if item.mergedShares != "" {
+			item.decodeMergeInputs(reader, &states, hashesStates)
+			continue
+		}
 		for index := range item.Inputs {
-			if !reader.ReadBool() {
+			if reader.ReadBool() {
+				states = item.Inputs[index].decodeFromState(reader, states, hashesStates)
+			} else {
 				item.Inputs[index].decode(reader)
-				continue
-			}
-			states = codec.Resize(states, len(states)+1)
-			state := &states[len(states)-1]
-			state.decode(reader)
-			input := &item.Inputs[index]
-			input.Source, input.Digest = state.Controller, Digest{}
-			input.ID = state.ID
-			input.Owner = state.Owner
-			if hashesStates {
-				input.Digest = state.Digest()
 			}
 		}
 	}

@@ -173,6 +173,9 @@ func (m *Machine) sendTracker(t *tracker, replica uint8) {
 	}
 	t.submitted.Add(replica)
 	m.submitEntry.Tag, m.submitEntry.Request = t.tag, t.Encoded
+	if abbreviated := t.Abbreviations[m.ledger]; abbreviated != nil {
+		m.submitEntry.Request = abbreviated
+	}
 	m.host.SendEntry(replica, &m.submitEntry, m.Pacer.GetLinger())
 }
 

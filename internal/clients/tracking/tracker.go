@@ -33,6 +33,8 @@ type Operation struct {
 	SettledHeight uint64
 	// Encoded is the request, or nil if the operation only watches.
 	Encoded []byte
+	// Abbreviations replace Encoded at some sources.
+	Abbreviations map[label.LedgerID][]byte
 	// Caller is for the host.
 	Caller any
 	// Context is only polled.

@@ -89,12 +89,7 @@ func AppendStatementKeys(keys []uint64, statement *transition.Statement) []uint6
 		keys = append(keys, ForReceipt(statement.States[index].ID))
 	}
 	if order := &statement.Order; statement.Kind == message.KindExport && order.Header.NamesIssuers() {
-		// An issuer's only record of a merge or split can be its Export, since a SettleNotice names no receipt.
-		for index := range order.Items {
-			for _, id := range order.ListNewIDs(statement.OrderID, index) {
-				keys = append(keys, ForReceipt(id))
-			}
-		}
+		keys = AppendNewIDKeys(keys, &statement.OrderID, order)
 	}
 	if statement.Kind != message.KindSettle {
 		return keys
@@ -104,6 +99,17 @@ func AppendStatementKeys(keys []uint64, statement *transition.Statement) []uint6
 			for outputIndex := range step.Outputs {
 				keys = append(keys, ForReceipt(step.Outputs[outputIndex].ID))
 			}
+		}
+	}
+	return keys
+}
+
+// AppendNewIDKeys appends the keys of the receipts that order creates. An issuer's only record of
+// a merge or split can be its Export or its own request, since a SettleNotice names no receipt.
+func AppendNewIDKeys(keys []uint64, orderID *receipt.OrderID, order *receipt.PartialOrder) []uint64 {
+	for index := range order.Items {
+		for _, id := range order.ListNewIDs(*orderID, index) {
+			keys = append(keys, ForReceipt(id))
 		}
 	}
 	return keys

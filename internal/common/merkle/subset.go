@@ -65,3 +65,21 @@ func ComputeRootFromSubset(leaves []Hash, indexes []int, leafCount int, proof []
 	}
 	return leaves[0], len(proof) == 0
 }
+
+// CountSubsetProof returns the number of hashes that AppendSubsetProof appends in a tree of leafCount leaves. It overwrites indexes.
+func CountSubsetProof(indexes []int, leafCount int) (hashCount int) {
+	for width := leafCount; width > 1; width -= width / 2 {
+		parents := indexes[:0]
+		for cursor := 0; cursor < len(indexes); cursor++ {
+			sibling := indexes[cursor] ^ 1
+			if cursor+1 < len(indexes) && indexes[cursor+1] == sibling {
+				cursor++
+			} else if sibling < width {
+				hashCount++
+			}
+			parents = append(parents, sibling/2)
+		}
+		indexes = parents
+	}
+	return hashCount
+}

@@ -17,6 +17,7 @@ const (
 	OrderTag    = "Tor4"
 	// EarlierOrderTag is for the headers of rules versions 0 to 3, which name no issuers.
 	EarlierOrderTag = "Tord"
+	InputTag        = "Tinp"
 	OutputsTag      = "Tout"
 	NewIDTag        = "Tnid"
 )

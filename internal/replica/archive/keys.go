@@ -34,6 +34,11 @@ func ListIndexKeys(entry *storagetypes.Entry) []uint64 {
 	for event := range iterateEvents(entry.Events, func(message.EventKind) bool { return true }) {
 		collector.addEvent(event)
 	}
+	for orderID, order := range IterateOrders(collector.network, payload.Requests) {
+		if order.Header.Issuers.Contains(certified.Header.Ledger) {
+			collector.keys = indexkey.AppendNewIDKeys(collector.keys, &orderID, order)
+		}
+	}
 	for author, encoded := range IterateMessages(deliveries, payload.Requests) {
 		collector.addStatement(author, encoded)
 	}
@@ -101,6 +106,23 @@ func AppendOwnerKeys(keys []uint64, requests [][]byte, encodedEvents []byte) []u
 		keys = indexkey.AppendEventOwnerKeys(keys, event)
 	}
 	return keys
+}
+
+// IterateOrders yields the orders among requests that have a merge or a split, and their IDs. It reuses the order.
+func IterateOrders(network receipt.NetworkID, requests [][]byte) iter.Seq2[receipt.OrderID, *receipt.PartialOrder] {
+	return func(yield func(receipt.OrderID, *receipt.PartialOrder) bool) {
+		var order receipt.PartialOrder
+		for _, encoded := range requests {
+			if len(encoded) == 0 || encoded[0] != byte(message.RequestOrder) {
+				continue
+			}
+			_, err := order.Order.DecodeAt(encoded, 1)
+			createsIDs := err == nil && (order.HasItemType(receipt.Merge) || order.HasItemType(receipt.Split))
+			if createsIDs && !yield(order.Order.ComputeID(network), &order) {
+				return
+			}
+		}
+	}
 }
 
 // IterateInputs decodes an order or a redemption into request, and yields its inputs. Other requests have none.

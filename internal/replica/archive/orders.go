@@ -140,7 +140,7 @@ func FindRequest(store Store, network receipt.NetworkID, id receipt.OrderID) ([]
 		if isSigned || err != nil {
 			return encoded, err
 		}
-		if encoded != nil { // A later block may have the client's request, with the signatures.
+		if len(encoded) > len(unsigned) { // A later block may have the whole order, or the client's request with the signatures.
 			unsigned = encoded
 		}
 	}
@@ -236,7 +236,7 @@ func findDeliveredOrder(payload *blockdata.Payload, network receipt.NetworkID, i
 			for _, encoded := range batch.Messages {
 				if order := parseDeliveredOrder(encoded, network, id); order != nil {
 					found = order
-					if found.IsComplete() {
+					if found.IsComplete() && !found.IsAbbreviated() {
 						return found, nil
 					}
 				}

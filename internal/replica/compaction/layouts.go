@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
+	"github.com/tevora-clearing/tessera/internal/common/merkle"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -212,9 +213,9 @@ func (s *fieldScanner) scanItem(isPartial bool) receipt.ItemType {
 		s.scanTerms()
 		s.scanAuthorizations(inputCount)
 	}
-	if start := s.offset; typeAndFlag&mergedSharesFlag != 0 {
-		s.skipBytes()
-		s.finishString(start)
+	if typeAndFlag&mergedSharesFlag != 0 {
+		s.scanMerge(inputCount)
+		return itemType
 	}
 	if itemType == receipt.Split {
 		for range s.readCount() {
@@ -236,6 +237,38 @@ func (s *fieldScanner) scanItem(isPartial bool) receipt.ItemType {
 		s.scanField(classKey)
 	}
 	return itemType
+}
+
+// scanMerge takes an item that declares its merged shares.
+func (s *fieldScanner) scanMerge(inputCount int) {
+	const withState, omitted = 1, 2
+	start := s.offset
+	s.skipBytes() // merged shares
+	s.finishString(start)
+	start = s.offset
+	s.skipFixed(inputCount) // sources
+	s.finishString(start)
+	for ownedCount := 0; ownedCount < inputCount; {
+		ownedCount += s.readCount() + 1
+		s.scanField(classKey)
+	}
+	s.scanField(classKey)
+	included := make([]int, 0, 16)
+	for index := range inputCount {
+		switch s.readByte() {
+		case omitted:
+			continue
+		case withState:
+			s.scanState()
+		default:
+			s.scanField(classID)
+			s.scanField(classHash)
+		}
+		included = append(included, index)
+	}
+	for range merkle.CountSubsetProof(included, inputCount) {
+		s.scanField(classHash)
+	}
 }
 
 func (s *fieldScanner) scanTerms() {

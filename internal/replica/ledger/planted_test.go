@@ -111,6 +111,7 @@ func TestPlantedTransferBugs(t *testing.T) {
 		{"first_input_of_merge", "issuer/step.go", "source.Position.Index == firstInput", "true"},
 		{"excess_merged_share", "issuer/registration.go", "return remainder == 0", "return true"},
 		{"short_merged_share", "issuer/registration.go", " || share.Backing[0].Quantity > remainder {\n\t\t\treturn false", " || share.Backing[0].Quantity > remainder {\n\t\t\treturn true"},
+		{"abbreviation_of_other_source", "prepare_request.go", "!order.IsWholeFor(p.id)", "false"},
 		{"author_of_forget", "issuer/registration.go", "label.LedgerID(value[0]) == forget.Author", "len(value) > 0"},
 		{"acknowledged_settle", "destination/pruning.go", "if isAcknowledged {", "if isAcknowledged || true {"},
 	} {

@@ -132,8 +132,14 @@ func (p *preparer) prepareRequest(request *PreparedRequest, decoded *message.Req
 		if block.CountInputs(order, p.id) == 0 {
 			return fmt.Errorf("%w: the order's sources are %v, this is ledger %d", ErrWrongLedger, order.Sources(), p.id)
 		}
-		request.firstInputID, request.highestLedger = order.Items[0].Inputs[0].ID, order.Header.Destination
+		if !order.IsWholeFor(p.id) {
+			return fmt.Errorf("%w: the order is abbreviated for another source than ledger %d", ErrWrongLedger, p.id)
+		}
+		request.firstInputID, request.highestLedger = receipt.ID{}, order.Header.Destination
 		for _, input := range order.Inputs {
+			if input.Source == p.id && request.firstInputID == (receipt.ID{}) {
+				request.firstInputID = input.ID
+			}
 			request.highestLedger = max(request.highestLedger, input.Source)
 		}
 		for named := range order.Header.Issuers.All() {

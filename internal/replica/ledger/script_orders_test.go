@@ -98,7 +98,12 @@ func (s *script) submitNamedOrder(a *arguments) {
 		ledgers = request.Order.Sources()
 	}
 	for id := range ledgers.All() {
-		s.submitAndReport(id, request)
+		sent := *request
+		if encoded := request.EncodeAbbreviations()[parseLedger(a.getString("abbreviated-for", formatLedger(id)))]; encoded != nil {
+			sent = message.Request{}
+			s.requireNoError(sent.Parse(encoded))
+		}
+		s.submitAndReport(id, &sent)
 	}
 }
 

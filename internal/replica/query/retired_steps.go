@@ -45,7 +45,15 @@ func searchRetiredSteps(store archive.Store, network receipt.NetworkID, paramete
 		if err != nil {
 			return nil, err
 		}
-		for _, step := range listRetiredSteps(network, parameters.Retired, archive.IterateMessages(deliveries, payload.Requests)) {
+		reported := listRetiredSteps(network, parameters.Retired, archive.IterateMessages(deliveries, payload.Requests))
+		for orderID, order := range archive.IterateOrders(network, payload.Requests) { // An issuer's Export to itself is in no block.
+			for index := range order.Items {
+				if parameters.Retired.Contains(order.Header.Destination) && order.Items[index].Type != receipt.Transfer {
+					reported = append(reported, reportedStep{RetiredStep: describeStep(orderID, order, index), orderID: orderID})
+				}
+			}
+		}
+		for _, step := range reported {
 			switch {
 			case !slices.ContainsFunc(slices.Concat(step.Inputs, step.Outputs), func(id receipt.ID) bool { return isSelected[id] }):
 			case step.IsTransfer():
@@ -66,9 +74,10 @@ func searchRetiredSteps(store archive.Store, network receipt.NetworkID, paramete
 
 // maybeAppendStep appends step if it is new and had settled by height.
 func maybeAppendStep(steps []api.RetiredStep, step *reportedStep, store archive.Store, height uint64) ([]api.RetiredStep, error) {
-	if slices.ContainsFunc(steps, func(listed api.RetiredStep) bool {
+	if index := slices.IndexFunc(steps, func(listed api.RetiredStep) bool {
 		return listed.Outputs[0] == step.Outputs[0] && listed.Version == step.Version
-	}) {
+	}); index >= 0 {
+		steps[index].AddInputs(step.Inputs)
 		return steps, nil
 	}
 	if !step.isSettled {
@@ -80,11 +89,23 @@ func maybeAppendStep(steps []api.RetiredStep, step *reportedStep, store archive.
 	return append(steps, step.RetiredStep), nil
 }
 
-// reportedStep is an item in a Settle or, unless isSettled, in an Export.
+// reportedStep is an item in a Settle or, unless isSettled, in an Export or a request.
 type reportedStep struct {
 	api.RetiredStep
 	orderID   receipt.OrderID
 	isSettled bool
+}
+
+// describeStep omits the outputs of a transfer.
+func describeStep(orderID receipt.OrderID, order *receipt.PartialOrder, itemIndex int) api.RetiredStep {
+	item := &order.Items[itemIndex]
+	step := api.RetiredStep{Ledger: order.Header.Destination, Type: item.Type.String(), Outputs: order.ListNewIDs(orderID, itemIndex)}
+	for _, input := range item.Inputs {
+		if input.ID != (receipt.ID{}) || !order.IsAbbreviated() {
+			step.Inputs = append(step.Inputs, input.ID)
+		}
+	}
+	return step
 }
 
 // listRetiredSteps returns the valid items of the orders to retired that messages export or settle.
@@ -102,10 +123,7 @@ func listRetiredSteps(network receipt.NetworkID, retired label.Set, messages ite
 			if !retired.Contains(order.Header.Destination) || slices.ContainsFunc(statement.Steps, isInvalid) {
 				continue
 			}
-			step := api.RetiredStep{Ledger: order.Header.Destination, Type: item.Type.String(), Outputs: order.ListNewIDs(statement.OrderID, index)}
-			for _, input := range item.Inputs {
-				step.Inputs = append(step.Inputs, input.ID)
-			}
+			step := describeStep(statement.OrderID, order, index)
 			if item.Type == receipt.Transfer {
 				stepIndex := slices.IndexFunc(statement.Steps, func(step transition.Step) bool { return step.Item == item })
 				if stepIndex < 0 {

@@ -107,6 +107,8 @@ func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
 	requireNoError(t, err)
 	merge.Sign(holder.signer)
 	mergedID := holder.requireSaved(merge).Receipts[0].State.ID.String()
+	_, err = holder.sdk.ExportTradeProof(newContext(t), merge.ID) // The second source has only an abbreviation.
+	requireNoError(t, err)
 	holder.transferReceipt(holder.issueReceipt(destroyedLedger), 0)
 	localOrder := holder.signTransfer(holder.issueReceipt(destroyedLedger), destroyedLedger)
 	localID := holder.requireSaved(localOrder).Receipts[0].State.ID.String()
@@ -147,7 +149,11 @@ func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
 	merged := runForResult[display.Receipt](p.buyer, "show", mergedID)
 	requireDeepEqual(t, "merged receipt", []any{merged.Status, len(merged.ReclaimedAs), merged.ControllerUnverified}, []any{"RECLAIMED", 2, false})
 	newID := merged.ReclaimedAs[0].String()
-	requireContains(t, p.buyer.runCommand("history", mergedID), newID)
+	mergedHistory := p.buyer.runCommand("history", mergedID)
+	requireContains(t, mergedHistory, newID)
+	for _, input := range merge.InputStates { // Each is its issuer's, which got no statement that names it.
+		requireContains(t, mergedHistory, input.ID.String())
+	}
 	requireContains(t, p.buyer.runCommand("history", newID), mergedID)
 	soldHistory := p.buyer.runCommand("history", stranded[0].State.ID.String())
 	requireContains(t, soldHistory, "for warrant")

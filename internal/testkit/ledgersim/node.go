@@ -143,7 +143,11 @@ func (w *world) runRequestBlock(id label.LedgerID, request *message.Request) []m
 	if w.drawPercent(20) {
 		batches = w.takeBatches(id, allLedgers)
 	}
-	return w.runBlock(id, [][]byte{request.AppendTo(nil)}, batches)
+	encoded := request.EncodeAbbreviations()[id]
+	if encoded == nil {
+		encoded = request.AppendTo(nil)
+	}
+	return w.runBlock(id, [][]byte{encoded}, batches)
 }
 
 func findOutcome(events []message.Event, id receipt.OrderID) *message.Event {

@@ -95,7 +95,7 @@ func (c *Client) Submit(request message.Request, inputs []receipt.State) *Call {
 func (c *Call) startOperation() {
 	client := c.client
 	operation := &tracking.Operation{
-		ID: c.ID, Destination: c.decider, Encoded: c.encoded, Caller: c, Context: context.Background(),
+		ID: c.ID, Destination: c.decider, Encoded: c.encoded, Abbreviations: c.Request.EncodeAbbreviations(), Caller: c, Context: context.Background(),
 		ExpiresAt: client.getMonotonicTime() + c.ID.Deadline().Sub(client.simulation.Now()),
 	}
 	if !c.isFast {

@@ -35,6 +35,11 @@ func (c *Context) IndexStatement(statement *Message) {
 	c.addIndexKeys(indexkey.AppendStatementKeys(c.indexKeys[:0], &statement.Statement))
 }
 
+// IndexNewIDs lets the archive find the request of order by the receipts that it creates.
+func (c *Context) IndexNewIDs(orderID *receipt.OrderID, order *receipt.Order) {
+	c.addIndexKeys(indexkey.AppendNewIDKeys(c.indexKeys[:0], orderID, &receipt.PartialOrder{Order: *order}))
+}
+
 // addIndexKeys keeps the memory of keys as c.indexKeys.
 func (c *Context) addIndexKeys(keys []uint64) {
 	c.indexKeys = keys

@@ -14,7 +14,7 @@ const maxExportBytes = faults.MaxProvableStatementBytes / 2
 
 // IsCompleteExport reports whether export has all that its order's destination needs from its author.
 func IsCompleteExport(export *message.Message, author label.LedgerID) bool {
-	return export.Order.IsComplete() && len(export.Labels) == len(export.States) && len(export.States) == block.CountInputs(&export.Order.Order, author)
+	return export.Order.IsComplete() && export.Order.IsWholeFor(author) && len(export.Labels) == len(export.States) && len(export.States) == block.CountInputs(&export.Order.Order, author)
 }
 
 // HandleExport decides an order, or holds the Export until it can.

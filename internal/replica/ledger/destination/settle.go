@@ -149,7 +149,7 @@ func (r *Rules) sendSettles(s *settlement, order *waitingOrder) {
 	first := s.exports[0]
 	issuers := first.Order.Header.Issuers
 	needsStates := issuers.Subtract(order.reservedBy)
-	if !needsStates.IsEmpty() {
+	if !needsStates.IsEmpty() { // Only a fast order has any, and that is never abbreviated.
 		s.encodedOrder = first.Order.AppendWithStates(s.encodedOrder[:0], s.states)
 		r.SendToIssuers(needsStates, &message.Message{Kind: message.KindSettle, OrderID: s.orderID, Order: first.Order, States: s.states}, s.encodedOrder, nil)
 	}

@@ -40,6 +40,10 @@ func (r *Rules) HandleOrder(orderID *receipt.OrderID, encoded []byte, selector *
 	}
 	r.EmitEvent(&message.Event{Kind: message.EventExported, ID: *orderID, Ledger: destination, Versions: r.versions})
 
+	if order.Header.Issuers.Contains(r.ID) && !order.IsSingleTransfer() {
+		r.IndexNewIDs(orderID, order)
+	}
+
 	export := &message.Message{
 		Kind: message.KindExport, OrderID: *orderID, Order: receipt.PartialOrder{Order: *order},
 		States: r.states, Labels: r.labels, Signatures: r.selectSignatures(order, r.request.Signatures),
