@@ -41,7 +41,8 @@ func TestAbbreviationsKeepTheOrderID(t *testing.T) {
 			remaining.Remove(source)
 			encoded := abbreviated.AppendTo(nil)
 			parsed, err := receipt.ParseOrder(encoded)
-			if err = errors.Join(err, parsed.Validate(ledgerCount)); err != nil || parsed.ComputeID(network) != id || len(encoded) >= len(order.AppendTo(nil)) {
+			err = errors.Join(err, parsed.Validate(ledgerCount))
+			if err != nil || parsed.ComputeID(network) != id || len(encoded) >= len(order.AppendTo(nil)) {
 				t.Fatalf("source %d: error is %v, ID is %v and size is %d, expected ID %v in a shorter form", source, err, parsed.ComputeID(network), len(encoded), id)
 			}
 			for other := range order.Sources().All() {
@@ -80,7 +81,8 @@ func TestMergeWithZeroIDIsNotAbbreviated(t *testing.T) {
 	order, _ := newMergeOrder(0, 1, 2)
 	order.Items[0].Inputs[1].ID = receipt.ID{}
 	parsed, err := receipt.ParseOrder(order.AppendTo(nil))
-	if err = errors.Join(err, parsed.Validate(ledgerCount)); err != nil || parsed.IsAbbreviated() || encodeAbbreviation(&order, 2) != nil {
+	err = errors.Join(err, parsed.Validate(ledgerCount))
+	if err != nil || parsed.IsAbbreviated() || encodeAbbreviation(&order, 2) != nil {
 		t.Errorf("error is %v, expected a valid order without an abbreviation", err)
 	}
 }

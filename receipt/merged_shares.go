@@ -62,7 +62,8 @@ func (i *Item) DecodeMergedBacking(buffer Backing, issuer label.LedgerID) (merge
 			firstInput = int(index)
 		}
 	}
-	if err = reader.Finish(); err == nil {
+	err = reader.Finish()
+	if err == nil {
 		err = merged.validate(label.MaxLedgers)
 	}
 	if err == nil && firstInput < 0 {

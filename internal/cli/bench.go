@@ -49,6 +49,7 @@ func newBenchGenerateCommand(env *environment) *cobra.Command {
 	flags.IntVar(&parameters.Part, "part", 0, "write only the lines of this load generator, from 0")
 	flags.IntVar(&parameters.BasketSize, "basket-size", 1, "receipts per transfer")
 	flags.IntVar(&parameters.IssuerCount, "issuers", 1, "issuers per hot receipt")
+	parameters.RegisterFlags(flags)
 	flags.BoolVar(&parameters.IsLocked, "locked", false, "lock each lot to a holder, who signs its next transfer")
 	flags.Uint64Var(&parameters.Seed, "seed", 1, "random seed")
 	return command

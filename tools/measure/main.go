@@ -42,7 +42,10 @@ var (
 	timelineInterval = flag.Duration("timeline-interval", sampleInterval, "approximate time per row of -timeline")
 )
 
+var shape workload.Shape
+
 func main() {
+	shape.RegisterFlags(flag.CommandLine)
 	flag.Usage = func() {
 		fmt.Fprintf(os.Stderr, "Usage: measure [FLAG]... [SCENARIO[:PARAMETER=VALUE,...]]...\nScenarios: %v\nFlags:\n", listScenarioNames())
 		flag.PrintDefaults()
@@ -61,6 +64,7 @@ func main() {
 func newWorkload(rate, seconds int) workload.Parameters {
 	return workload.Parameters{
 		LedgerCount: *ledgerCount, ReceiptCount: *receiptCount, Rate: rate, Seconds: seconds, Seed: *seed, BasketSize: *basketSize, IssuerCount: *issuerCount,
+		Shape: shape,
 	}
 }
 

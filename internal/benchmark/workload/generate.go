@@ -13,20 +13,20 @@ import (
 
 // Parameters of the standard workload.
 const (
-	ownerCount           = 10_000
-	holderNumber         = ownerCount // of every lock
-	ledgerExponent       = 1.1
-	ownerExponent        = 1.2
-	hotReceiptDivisor    = 50 // 2% of the receipts are hot
-	hotOperationFraction = 0.75
-	transfersPerRead     = 2
-	transfersPerMerge    = 200
-	mergeInputCount      = 10
-	mergedHopCount       = 3
-	followUpMicroseconds = 500_000 // between the operations on a merged receipt
-	lotGrams             = 25_000_000
-	minBasketCount       = 4
-	maxGeneratedCount    = 1 << 31
+	ownerCount             = 10_000
+	holderNumber           = ownerCount // of every lock
+	ledgerExponent         = 1.1
+	ownerExponent          = 1.2
+	defaultHotPercent      = 2
+	hotOperationFraction   = 0.75
+	transfersPerRead       = 2
+	transfersPerMerge      = 200
+	defaultMergeInputCount = 10
+	mergedHopCount         = 3
+	followUpMicroseconds   = 500_000 // between the operations on a merged receipt
+	lotGrams               = 25_000_000
+	minBasketCount         = 4
+	maxGeneratedCount      = 1 << 31
 )
 
 var kinds = [...]string{
@@ -78,6 +78,9 @@ type generator struct {
 	isSkipping  bool
 	nextReceipt int
 	followUps   []followUp // in time order, because all have the same delay
+	// splitInputs has the unused merged receipts of the set-up.
+	splitInputs []followUp
+	hasColdSet  bool
 }
 
 // Generate writes the standard workload to output. Equal workloads give equal traces.
@@ -85,13 +88,13 @@ func Generate(output io.Writer, workload Parameters) error {
 	if err := workload.Validate(); err != nil {
 		return err
 	}
-	workload.BasketSize = max(workload.BasketSize, 1)
+	workload.BasketSize, workload.MergeInputCount = max(workload.BasketSize, 1), workload.countMergeInputs()
 	g := &generator{
 		Parameters: workload,
 		output:     bufio.NewWriterSize(output, 1<<16),
 		random:     rand.New(rand.NewPCG(workload.Seed, 0)),
-		ledgers:    newZipfDistribution(workload.LedgerCount, ledgerExponent),
-		owners:     newZipfDistribution(ownerCount, ownerExponent),
+		ledgers:    newZipfDistribution(workload.LedgerCount, workload.selectExponent(ledgerExponent)),
+		owners:     newZipfDistribution(ownerCount, workload.selectExponent(ownerExponent)),
 		hot:        make(receiptPool, workload.LedgerCount),
 		cold:       make(receiptPool, workload.LedgerCount),
 	}
@@ -125,16 +128,17 @@ func (g *generator) writeSetup() {
 	hotDestinations := make([]int, hotBasketCount)
 	issuerCount := max(g.IssuerCount, 1)
 	for index := range hotDestinations {
-		hotDestinations[index] = g.drawLedgerExcept(g.writeIssues(g.BasketSize*issuerCount, issuerCount)...)
+		issuers := g.writeIssues(g.BasketSize*issuerCount, issuerCount)
+		hotDestinations[index] = g.drawLedgerExcept(issuers[:len(issuers)%g.LedgerCount]...)
 	}
 	for index := len(hotDestinations); index < basketCount && g.err == nil; index++ {
 		first := uint32(g.nextReceipt)
 		issuer := g.writeIssues(g.BasketSize, 1)[0]
 		g.cold[issuer] = append(g.cold[issuer], first)
 	}
-	g.nextMergeInput = g.nextReceipt
+	g.nextMergeInput, g.hasColdSet = g.nextReceipt, basketCount > hotBasketCount
 	for range g.countMerges() {
-		g.writeIssues(mergeInputCount, min(mergeInputCount, g.LedgerCount))
+		g.writeIssues(g.MergeInputCount, min(g.MergeInputCount, g.LedgerCount))
 	}
 	g.firstHotOutput = g.nextReceipt
 	for index, destination := range hotDestinations {
@@ -149,6 +153,10 @@ func (g *generator) writeSetup() {
 			first = g.nextReceipt - g.BasketSize
 		}
 		g.hot[destination] = append(g.hot[destination], uint32(first))
+	}
+	_, splitCount := g.countReplacements(g.countTransfers())
+	for range splitCount {
+		g.splitInputs = append(g.splitInputs, g.writeNextMerge(Absent))
 	}
 	if g.IsLocked {
 		for _, first := range slices.Concat(slices.Concat(g.cold, g.hot)...) {
@@ -238,12 +246,22 @@ func (g *generator) writeTimedOperations() {
 // writeOperations writes the transfer with number transferCount, and the other operations that are due with it.
 func (g *generator) writeOperations(now int64, transferCount int) {
 	g.writeFollowUps(now)
-	g.writePooledTransfer(now)
-	if transferCount%transfersPerRead == 0 {
+	previousMergeCount, previousSplitCount := g.countReplacements(transferCount - 1)
+	switch mergeCount, splitCount := g.countReplacements(transferCount); {
+	case mergeCount > previousMergeCount:
+		g.writeNextMerge(now)
+	case splitCount > previousSplitCount:
+		g.selectGroup(g.splitInputs[0].firstInput)
+		g.writeSplit(now, g.splitInputs[0].receipt)
+		g.splitInputs = g.splitInputs[1:]
+	default:
+		g.writePooledTransfer(now)
+	}
+	if transferCount%transfersPerRead == 0 && !g.HasOnlyOrders {
 		g.writeRead(now)
 	}
-	if transferCount%transfersPerMerge == 0 {
-		g.writeTimedMerge(now)
+	if transferCount%transfersPerMerge == 0 && !g.HasOnlyOrders {
+		g.followUps = append(g.followUps, g.writeNextMerge(now))
 	}
 }
 
@@ -259,7 +277,7 @@ func (g *generator) drawLedgerExcept(excluded ...int) int {
 // ledgers is then symmetric, so that no ledger's pool drains during a run.
 func (g *generator) drawMove() (pool receiptPool, source, index, destination int) {
 	pool = g.cold
-	if g.random.Float64() < hotOperationFraction {
+	if g.random.Float64() < hotOperationFraction || !g.hasColdSet {
 		pool = g.hot
 	}
 	for source == destination || len(pool[source]) == 0 {
@@ -287,12 +305,13 @@ func (g *generator) writeRead(now int64) {
 	g.printf(`{"at_us":%d,"op":"read","receipt":%d}`+"\n", now, pool[source][index])
 }
 
-func (g *generator) writeTimedMerge(now int64) {
-	destination := g.ledgers.drawRank(g.random)
-	g.followUps = append(g.followUps, followUp{atMicroseconds: now + followUpMicroseconds, receipt: g.nextReceipt, ledger: destination, firstInput: g.nextMergeInput})
+// writeNextMerge merges the next unused inputs, and returns the first operation on the output.
+func (g *generator) writeNextMerge(now int64) followUp {
+	first := followUp{atMicroseconds: now + followUpMicroseconds, receipt: g.nextReceipt, ledger: g.ledgers.drawRank(g.random), firstInput: g.nextMergeInput}
 	g.selectGroup(g.nextMergeInput)
-	g.writeMerge(now, g.nextMergeInput, mergeInputCount, destination)
-	g.nextMergeInput += mergeInputCount
+	g.writeMerge(now, g.nextMergeInput, g.MergeInputCount, first.ledger)
+	g.nextMergeInput += g.MergeInputCount
+	return first
 }
 
 func (g *generator) writeFollowUps(now int64) {
@@ -315,7 +334,7 @@ func (g *generator) writeFollowUps(now int64) {
 func (g *generator) writeSplit(now int64, number int) {
 	g.printf(`{"at_us":%d,"op":"split","receipt":%d,"outputs":`, now, number)
 	separator := '['
-	for range mergeInputCount {
+	for range g.MergeInputCount {
 		g.printf(`%c{"receipt":%d,"quantity_g":%d}`, separator, g.nextReceipt, lotGrams)
 		separator = ','
 		g.nextReceipt++

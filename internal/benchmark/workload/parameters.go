@@ -32,6 +32,7 @@ type Parameters struct {
 	IssuerCount int
 	// IsLocked locks each basket to one holder, in the set-up and again after each of its transfers.
 	IsLocked bool
+	Shape
 
 	// hotBasketCount, unless zero, replaces the size of the hot set that ReceiptCount gives.
 	hotBasketCount int
@@ -39,31 +40,43 @@ type Parameters struct {
 
 // computeRate returns the number of transfers in the second with that index.
 func (w Parameters) computeRate(second int) int {
-	if w.RateStep == 0 {
-		return w.Rate
+	rate := w.Rate
+	if w.RateStep > 0 {
+		rate += second / w.StepSeconds * w.RateStep
 	}
-	return w.Rate + second/w.StepSeconds*w.RateStep
+	if second%burstPeriodSeconds == burstPeriodSeconds-1 {
+		rate *= max(w.BurstFactor, 1)
+	}
+	return rate
 }
 
-func (w Parameters) countTransfers() int {
-	count := w.Rate * w.Seconds
-	for second := w.StepSeconds; w.RateStep > 0 && second < w.Seconds; second += w.StepSeconds {
-		count += w.RateStep * (w.Seconds - second)
+// countTransfers includes the merges and splits that replace one.
+func (w Parameters) countTransfers() (count int) {
+	for second := 0; second < w.Seconds && w.Rate+w.RateStep > 0 && count <= maxGeneratedCount; second++ {
+		count += w.computeRate(second)
 	}
 	return count
 }
 
-func (w Parameters) countMerges() int { return w.countTransfers() / transfersPerMerge }
+// countMerges includes those of the set-up that produce the inputs of splits.
+func (w Parameters) countMerges() int {
+	transferCount := w.countTransfers()
+	mergeCount, splitCount := w.countReplacements(transferCount)
+	if w.HasOnlyOrders {
+		return mergeCount + splitCount
+	}
+	return mergeCount + splitCount + transferCount/transfersPerMerge
+}
 
 // countBaskets returns the number of baskets that transfers draw from, and how many of them are hot.
 func (w Parameters) countBaskets() (total, hot int) {
-	total = (w.ReceiptCount - min(w.countMerges()*mergeInputCount, w.ReceiptCount/2)) / max(w.BasketSize, 1)
-	return total, cmp.Or(w.hotBasketCount, max(total/hotReceiptDivisor, 1))
+	total = (w.ReceiptCount - min(w.countMerges()*w.countMergeInputs(), w.ReceiptCount/2)) / max(w.BasketSize, 1)
+	return total, cmp.Or(w.hotBasketCount, max(total*cmp.Or(w.HotPercent, defaultHotPercent)/100, 1))
 }
 
 // countReceipts includes the inputs of the merges.
 func (w Parameters) countReceipts(basketCount int) int {
-	return basketCount*max(w.BasketSize, 1) + w.countMerges()*mergeInputCount
+	return basketCount*max(w.BasketSize, 1) + w.countMerges()*w.countMergeInputs()
 }
 
 // ReduceColdSet returns the workload for a network that already holds ReceiptCount
@@ -86,13 +99,16 @@ func (w Parameters) ExpandHotSet(hotBasketCount int) Parameters {
 
 // Validate checks the ranges of w's fields.
 func (w Parameters) Validate() error {
+	if err := w.validateShape(); err != nil {
+		return err
+	}
 	switch {
 	case w.LedgerCount < 2 || w.LedgerCount > label.MaxLedgers:
 		return fmt.Errorf("%w: ledgers is %d, expected 2 to %d", ErrInvalidWorkload, w.LedgerCount, label.MaxLedgers)
 	case w.BasketSize < 0 || w.BasketSize > receipt.MaxInputs:
 		return fmt.Errorf("%w: basket size is %d, expected 1 to %d", ErrInvalidWorkload, w.BasketSize, receipt.MaxInputs)
-	case w.IssuerCount < 0 || w.IssuerCount >= w.LedgerCount:
-		return fmt.Errorf("%w: issuers is %d, expected 1 to %d", ErrInvalidWorkload, w.IssuerCount, w.LedgerCount-1)
+	case w.IssuerCount < 0 || w.IssuerCount > w.LedgerCount:
+		return fmt.Errorf("%w: issuers is %d, expected 1 to %d", ErrInvalidWorkload, w.IssuerCount, w.LedgerCount)
 	case w.ReceiptCount < minBasketCount*max(w.BasketSize, 1) || w.ReceiptCount > maxGeneratedCount:
 		return fmt.Errorf("%w: receipts is %d, expected %d to %d", ErrInvalidWorkload, w.ReceiptCount, minBasketCount*max(w.BasketSize, 1), maxGeneratedCount)
 	case w.Rate < 0 || w.Seconds < 0 || float64(w.Rate)*float64(w.Seconds) > maxGeneratedCount:
@@ -101,7 +117,9 @@ func (w Parameters) Validate() error {
 	case w.RateStep < 0 || w.RateStep > 0 && w.StepSeconds < 1:
 		return fmt.Errorf("%w: rate step is %d and step seconds is %d, expected at least 0 and 1", ErrInvalidWorkload, w.RateStep, w.StepSeconds)
 	case float64(w.RateStep)*float64(w.Seconds) > maxGeneratedCount || w.countTransfers() > maxGeneratedCount:
-		return fmt.Errorf("%w: rate step is %d, which gives over %d transfers", ErrInvalidWorkload, w.RateStep, maxGeneratedCount)
+		return fmt.Errorf("%w: rate step is %d and burst factor is %d, which gives over %d transfers", ErrInvalidWorkload, w.RateStep, w.BurstFactor, maxGeneratedCount)
+	case w.countMerges()*w.countMergeInputs() > maxGeneratedCount/2:
+		return fmt.Errorf("%w: %d merges of %d inputs need over %d receipts", ErrInvalidWorkload, w.countMerges(), w.countMergeInputs(), maxGeneratedCount/2)
 	case w.PartCount < 0 || w.Part < 0 || w.Part >= max(w.PartCount, 1):
 		return fmt.Errorf("%w: part is %d and parts is %d, expected 0 <= part < parts", ErrInvalidWorkload, w.Part, w.PartCount)
 	}

@@ -188,3 +188,22 @@ func TestExpandedHotSetLeavesColdReceipts(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestShapeReplacesTransfers(t *testing.T) {
+	shape := workload.Shape{HotPercent: 100, MergePercent: 30, SplitPercent: 10, BurstFactor: 6, IsUniform: true, HasOnlyOrders: true}
+	whole := workload.Parameters{LedgerCount: 10, ReceiptCount: 100, Rate: 100, Seconds: 5, IssuerCount: 10, Shape: shape}
+	// The set-up merges the 50 hot receipts, and the inputs of the splits.
+	counts := replayTrace(t, generateTrace(t, whole))
+	for category, expected := range map[string]int{"transfer": 600, "split": 100, "ten-ledger merge": 300 + 50 + 100, "read": 0} {
+		if counts[category] != expected {
+			t.Errorf("%s count is %d, expected %d", category, counts[category], expected)
+		}
+	}
+	remaining := counts["all"]
+	for whole.PartCount = 2; whole.Part < whole.PartCount; whole.Part++ {
+		remaining -= replayTrace(t, generateTrace(t, whole))["all"]
+	}
+	if remaining != 0 {
+		t.Errorf("the parts lack %d lines", remaining)
+	}
+}
