@@ -62,7 +62,7 @@ func (k *Keyring) AddEpochChange(change *EpochChange) error {
 	contents.epochs = slices.Clone(contents.epochs)
 	contents.epochs[header.Ledger] = append(slices.Clip(contents.epochs[header.Ledger]),
 		keyEpoch{firstHeight: header.Height + 1, keys: keys, encodedChange: change.AppendTo(nil), certified: change.Certified})
-	k.contents.Store(&contents)
+	k.publishContents(contents)
 	return nil
 }
 

@@ -44,7 +44,7 @@ func (k *Keyring) maybeRecordConflict(change *EpochChange) error {
 	conflicts := map[label.LedgerID][]byte{header.Ledger: change.AppendTo(nil)}
 	maps.Copy(conflicts, contents.conflictingChanges)
 	contents.conflictingChanges = conflicts
-	k.contents.Store(&contents)
+	k.publishContents(contents)
 	return nil
 }
 

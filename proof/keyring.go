@@ -28,6 +28,7 @@ type keyringContents struct {
 	epochs   []epochChain // By ledger.
 	// conflictingChanges holds an encoded EpochChange of each ledger with a key conflict.
 	conflictingChanges map[label.LedgerID][]byte
+	revision           uint64
 }
 
 // NewKeyring returns a Keyring that trusts manifest, which the caller must not
@@ -62,6 +63,14 @@ func (k *Keyring) publishManifest(manifest *Manifest, contents keyringContents) 
 		epochs = append(epochs, epochChain{{keys: manifest.Ledgers[index].GenesisKeys()}})
 	}
 	contents.manifest, contents.epochs = manifest, epochs
+	k.publishContents(contents)
+}
+
+func (k *Keyring) publishContents(contents keyringContents) {
+	contents.revision = contents.manifest.Version + uint64(len(contents.conflictingChanges))
+	for _, epochs := range contents.epochs {
+		contents.revision += uint64(len(epochs) - 1)
+	}
 	k.contents.Store(&contents)
 }
 
@@ -75,14 +84,7 @@ func (k *Keyring) Network() receipt.NetworkID { return k.Manifest().Network }
 func (k *Keyring) LedgerCount() int { return len(k.Manifest().Ledgers) }
 
 // Revision returns a number that increases whenever k learns a manifest, a key epoch or a key conflict.
-func (k *Keyring) Revision() uint64 {
-	contents := k.contents.Load()
-	revision := contents.manifest.Version + uint64(len(contents.conflictingChanges))
-	for _, epochs := range contents.epochs {
-		revision += uint64(len(epochs) - 1)
-	}
-	return revision
-}
+func (k *Keyring) Revision() uint64 { return k.contents.Load().revision }
 
 // Verifier returns the signature verifier of k.
 func (k *Keyring) Verifier() signing.Verifier { return k.verifier }

@@ -139,7 +139,7 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 	})
 	r.detector = detection.New(r.loop, detection.Config{
 		Engine: r.engine, Ledger: committed, Channels: r.endpoint, Store: r.store, Heads: r.heads, Keyring: config.Keyring, Signer: config.Signer,
-		VerifyAuditor: config.VerifyAuditor, ConfirmedTime: config.ConfirmedTime, SubmitPayload: r.pool.SubmitPayload,
+		VerifyAuditor: config.VerifyAuditor, Seed: config.Seed, ConfirmedTime: config.ConfirmedTime, SubmitPayload: r.pool.SubmitPayload,
 		HandleOwnCertificate: func(certified proof.CertifiedHeader) { core.HandleCertificate(r.loop.Reading(), certified) },
 		FrameKind:            FrameDetection, Options: config.Options.Detection,
 	})

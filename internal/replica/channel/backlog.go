@@ -70,16 +70,12 @@ func (s *State) GetLinkedHeight(peer label.LedgerID) uint64 {
 // ListPeerHeights returns GetLinkedHeight for each peer.
 func (s *State) ListPeerHeights() []uint64 {
 	s.refreshCache()
-	return listLinkedHeights(s.peers)
-}
-
-// ListPeerHeights is that of State for the last committed block.
-func (e *Endpoint) ListPeerHeights() []uint64 { return listLinkedHeights(e.peers) }
-
-func listLinkedHeights(peers []peerState) []uint64 {
-	heights := make([]uint64, len(peers))
-	for index := range peers {
-		heights[index] = peers[index].linkedHeight
+	heights := make([]uint64, len(s.peers))
+	for index := range s.peers {
+		heights[index] = s.peers[index].linkedHeight
 	}
 	return heights
 }
+
+// GetLinkedHeight is that of State for the last committed block.
+func (e *Endpoint) GetLinkedHeight(peer label.LedgerID) uint64 { return e.getPeer(peer).linkedHeight }

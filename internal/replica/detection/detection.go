@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
+	"github.com/tevora-clearing/tessera/internal/common/hashing"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
@@ -79,8 +80,8 @@ type Ledger interface {
 type Channels interface {
 	// ListHeadBlocks returns the heights of the blocks with each sender's latest delivery.
 	ListHeadBlocks() []uint64
-	// ListPeerHeights returns, by sender, the height of the header of that delivery.
-	ListPeerHeights() []uint64
+	// GetLinkedHeight returns the height of the header of that delivery.
+	GetLinkedHeight(sender label.LedgerID) uint64
 	OldestPending() (since clock.Instant, found bool)
 }
 
@@ -94,6 +95,8 @@ type Config struct {
 	Keyring       *proof.Keyring
 	Signer        signing.Signer
 	VerifyAuditor challenge.AuditorVerifier
+	// Seed is replica.Config.Seed.
+	Seed [32]byte
 	// ConfirmedTime holds the latest receipt.Timestamp at which the clock was trusted.
 	ConfirmedTime *atomic.Int64
 	// SubmitPayload submits a request to this ledger, and may drop it.
@@ -147,7 +150,9 @@ func New(loop *eventloop.Loop, config Config) *Detector {
 	}
 	d.learnRetirements()
 	d.updateQuotas()
-	d.gossip = gossip.NewNode(loop.ID(), config.Keyring, host{d}, config.Options.Gossip, loop.Reading())
+	// The salts are public, so their seed must differ from that of the other components.
+	seed := hashing.Sum256(append([]byte("tessera/gossip\x00"), config.Seed[:]...))
+	d.gossip = gossip.NewNode(loop.ID(), config.Keyring, host{d}, config.Options.Gossip, seed, loop.Reading())
 	d.gossip.CheckStartTime(loop.WallTime(), max(config.Engine.CommittedTime(), receipt.Timestamp(config.ConfirmedTime.Load())))
 	d.resolver = resolver.New(loop.ID(), d.archive, host{d}, config.Options.Resolver)
 	d.challenges = &resolver.Challenges{ID: loop.ID(), Signer: config.Signer, VerifyAuditor: config.VerifyAuditor, Archive: d.archive, Host: host{d}}

@@ -58,7 +58,7 @@ func (*fakeState) GetRetirement(label.LedgerID) []byte       { return nil }
 func (s *fakeState) ListChallenges() []*faults.OpenChallenge { return s.challenges }
 func (*fakeState) ListSecondSpends() []issuer.ParkedStep     { return nil }
 func (*fakeState) ListHeadBlocks() []uint64                  { return nil }
-func (*fakeState) ListPeerHeights() []uint64                 { return nil }
+func (*fakeState) GetLinkedHeight(label.LedgerID) uint64     { return 0 }
 func (*fakeState) OldestPending() (clock.Instant, bool)      { return 0, false }
 
 func (*fakeState) ScanParkedSteps(uint64, func(issuer.ParkedStep) bool) (uint64, bool) {

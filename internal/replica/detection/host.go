@@ -1,6 +1,8 @@
 package detection
 
 import (
+	"slices"
+
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/compaction"
 	"github.com/tevora-clearing/tessera/internal/replica/gossip"
@@ -24,7 +26,7 @@ func (h host) publish(effect func()) {
 }
 
 func (h host) sendFrame(to proof.ReplicaID, component byte, encoded []byte) {
-	frame := append([]byte{h.config.FrameKind, component}, encoded...)
+	frame := slices.Concat([]byte{h.config.FrameKind, component}, encoded)
 	h.publish(func() { h.loop.Send(to, frame) })
 }
 
@@ -69,10 +71,7 @@ func (h host) RunInBackground(work, done func()) {
 }
 
 func (h host) GetReceivedHeight(ledger label.LedgerID) uint64 {
-	if heights := h.config.Channels.ListPeerHeights(); int(ledger) < len(heights) {
-		return heights[ledger]
-	}
-	return 0
+	return h.config.Channels.GetLinkedHeight(ledger)
 }
 
 func (h host) GetHead(ledger label.LedgerID) proof.CertifiedHeader {

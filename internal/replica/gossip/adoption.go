@@ -60,10 +60,9 @@ func (n *Node) PollUnansweredLedgers(ledgers label.Set) {
 }
 
 // handleAdoptionMessage handles such a poll or its answer. It keeps no state for a poll.
-func (n *Node) handleAdoptionMessage(from proof.ReplicaID, encoded []byte) error {
-	received, err := parseSummary(encoded)
+func (n *Node) handleAdoptionMessage(from proof.ReplicaID, received *summary) (err error) {
 	switch {
-	case err != nil || int(from.Ledger) >= len(n.chains):
+	case int(from.Ledger) >= len(n.chains):
 	case received.isPoll:
 		n.sendSummary(&peer{id: from, version: received.version, hasAnswered: true}, false, nil)
 	case n.isAnswer(received) && !n.adoption.answers[from.Ledger][from.Index].isReceived:
@@ -90,16 +89,6 @@ func (n *Node) recordAnswer(from proof.ReplicaID, received *summary) {
 			recorded.height = max(recorded.height, reported.height)
 		}
 	}
-}
-
-// listUncertifiedHeads returns the heads without a hash in a summary for peer. See summary.heads.
-func (n *Node) listUncertifiedHeads(peer *peer) (heads []head) {
-	if ledger := peer.id.Ledger; ledger != n.id.Ledger {
-		if height := n.host.GetReceivedHeight(ledger); height > n.host.GetHead(ledger).Header.Height {
-			heads = append(heads, head{ledger: ledger, height: height})
-		}
-	}
-	return heads
 }
 
 // isAnswer reports whether received acknowledges a summary of this process.

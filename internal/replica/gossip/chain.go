@@ -33,9 +33,9 @@ func (s *Segment) Covers(height uint64) bool {
 	return s.Links.BaseHeight(&s.Certified.Header) <= height && height <= s.Certified.Header.Height
 }
 
-// contradicts reports whether s has a hash other than the given one at height.
-func (s *Segment) contradicts(height uint64, hash proof.Hash) bool {
-	return s.Covers(height) && s.appendHashes(nil)[height-s.Links.BaseHeight(&s.Certified.Header)] != hash
+// getHash returns the hash at a height that s covers.
+func (s *Segment) getHash(height uint64) proof.Hash {
+	return s.appendHashes(nil)[height-s.Links.BaseHeight(&s.Certified.Header)]
 }
 
 // IndexKey returns the archive index key of the blocks that received a segment

@@ -116,7 +116,8 @@ func (n *Node) maybeSubmitFork(own, other *Segment, otherEpochs []byte) {
 	evidence := &proof.Evidence{
 		Kind: proof.EvidenceFork, Fork: proof.Fork{Low: low.Certified, High: high.Certified, Links: high.Links}, EpochChains: epochChains,
 	}
-	if high.contradicts(low.Certified.Header.Height, low.Certified.Header.Hash()) && evidence.Verify(n.keyring) == nil {
+	lowHeader := &low.Certified.Header
+	if high.Covers(lowHeader.Height) && high.getHash(lowHeader.Height) != lowHeader.Hash() && evidence.Verify(n.keyring) == nil {
 		n.host.SubmitAccusation(evidence)
 	}
 }
@@ -144,15 +145,15 @@ func (n *Node) recordHeads(peer *peer, heads []head) {
 // replica's segment. A head above the chain waits for the chain to reach it.
 func (n *Node) checkHeads(peer *peer, maySearch bool) {
 	for ledger := range peer.unchecked.All() {
-		switch reported, chain := peer.heads[ledger], &n.chains[ledger]; {
+		switch reported, chain := &peer.heads[ledger], &n.chains[ledger]; {
 		case reported.height > chain.getHeight():
 		case n.host.IsAccused(ledger):
 			peer.unchecked.Remove(ledger)
 		case reported.height < chain.getBaseHeight():
 			if maySearch && !peer.isSearching {
-				n.checkArchivedHead(peer, reported)
+				n.checkArchivedHead(peer, *reported)
 			}
-		case chain.getHash(reported.height) == reported.hash:
+		case reported.matchesHash(chain.getHash(reported.height)):
 			peer.unchecked.Remove(ledger)
 		default:
 			n.sendSummary(peer, false, chain.cutSegment(reported.height))
@@ -165,7 +166,7 @@ func (n *Node) checkArchivedHead(peer *peer, reported head) {
 	peer.isSearching = true
 	n.host.FindSegment(reported.ledger, reported.height, func(own *Segment) {
 		peer.isSearching = false
-		if own != nil && own.contradicts(reported.height, reported.hash) {
+		if own != nil && own.Covers(reported.height) && !reported.matchesHash(own.getHash(reported.height)) {
 			n.sendSummary(peer, false, own)
 		} else if peer.heads[reported.ledger] == reported {
 			peer.unchecked.Remove(reported.ledger)

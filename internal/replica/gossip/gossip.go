@@ -10,6 +10,7 @@ package gossip
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -24,7 +25,7 @@ const maxEpochChainBytes = 1 << 20
 
 // Host is what a Node needs from its replica.
 type Host interface {
-	// SendGossip queues a message for another replica's Node, and may drop it.
+	// SendGossip queues a message for another replica's Node, and may drop it. It must copy encoded.
 	SendGossip(to proof.ReplicaID, encoded []byte)
 	// SubmitAccusation gets verified evidence committed.
 	SubmitAccusation(accusation proof.Accusation)
@@ -76,6 +77,7 @@ type Node struct {
 	keyring *proof.Keyring
 	host    Host
 	options Options
+	random  *rand.ChaCha8
 
 	now, nextRound clock.Instant
 	wallTime       receipt.Timestamp
@@ -85,6 +87,14 @@ type Node struct {
 	// version increases with each change of a chain or of keyringVersion. It starts
 	// at the clock's value, so that it differs from the versions before a restart.
 	version, startVersion, keyringVersion uint64
+	// epochs is by ledger, as of keyringVersion, and immutable. keysVersion is the highest of the chains.
+	epochs      []uint64
+	keysVersion uint64
+	own         ownHeads
+	// These are reused for each summary.
+	received    summary
+	headBuffer  []head
+	frameBuffer []byte
 	// searchedLedgers are those whose old header is being compared with the archive.
 	searchedLedgers label.Set
 	// lastTrustedTime is the last result of RenewConfirmedTime.
@@ -93,9 +103,12 @@ type Node struct {
 	readiness
 }
 
-// NewNode returns the Node of a starting replica. The first Advance polls all peers.
-func NewNode(id proof.ReplicaID, keyring *proof.Keyring, host Host, options Options, now clock.Reading) *Node {
-	n := &Node{id: id, keyring: keyring, host: host, options: options, version: uint64(now.Wall), startVersion: uint64(now.Wall)}
+// NewNode returns the Node of a starting replica. The first Advance polls all peers. seed must be unpredictable.
+func NewNode(id proof.ReplicaID, keyring *proof.Keyring, host Host, options Options, seed [32]byte, now clock.Reading) *Node {
+	n := &Node{
+		id: id, keyring: keyring, host: host, options: options, random: rand.NewChaCha8(seed),
+		version: uint64(now.Wall), startVersion: uint64(now.Wall),
+	}
 	for index := range uint8(proof.ReplicaCount) {
 		n.peers = append(n.peers, &peer{id: proof.ReplicaID{Ledger: id.Ledger, Index: index}})
 	}
@@ -118,13 +131,14 @@ func (n *Node) syncWithKeyring() {
 	if version == n.keyringVersion {
 		return
 	}
-	n.keyringVersion = version
+	n.keyringVersion, n.epochs = version, make([]uint64, len(n.chains))
 	n.version++
 	for index := range n.chains {
 		chain, count := &n.chains[index], n.keyring.CountKeyChanges(label.LedgerID(index))
 		if count != chain.keyChangeCount {
-			chain.keyChangeCount, chain.keysVersion = count, n.version
+			chain.keyChangeCount, chain.keysVersion, n.keysVersion = count, n.version, n.version
 		}
+		n.epochs[index] = uint64(n.keyring.CurrentEpoch(label.LedgerID(index)))
 	}
 }
 
@@ -174,6 +188,9 @@ func (n *Node) hasUpdatesFor(peer *peer) bool {
 // encodeKeyChanges returns the epochs that peer lacks. Until peer acknowledges them, it also gets
 // each key conflict and, if it is of this ledger, each new epoch, to compare it with its own.
 func (n *Node) encodeKeyChanges(peer *peer) (chain []byte) {
+	if n.keysVersion <= peer.acknowledged && slices.Equal(peer.epochs, n.epochs) {
+		return nil
+	}
 	for index := range n.chains {
 		ledger := label.LedgerID(index)
 		hasConflict := n.keyring.CheckKeyConflict(ledger) != nil
@@ -189,17 +206,11 @@ func (n *Node) encodeKeyChanges(peer *peer) (chain []byte) {
 // sendSummary sends peer what it has not acknowledged, and segment unless it is nil.
 func (n *Node) sendSummary(peer *peer, isPoll bool, segment *Segment) {
 	manifest := n.keyring.Manifest()
+	n.headBuffer = n.appendHeads(n.headBuffer[:0], peer)
 	outgoing := summary{
 		isPoll: isPoll || !peer.hasAnswered, time: n.wallTime, version: n.version, acknowledged: peer.version, manifestVersion: manifest.Version,
 		epochChain: n.encodeKeyChanges(peer), segment: segment, needsAcknowledgement: n.hasUpdatesFor(peer),
-		isClockTrusted: n.isClockTrusted(), heads: n.listUncertifiedHeads(peer),
-	}
-	for index := range n.chains {
-		ledger, chain := label.LedgerID(index), &n.chains[index]
-		outgoing.epochs = append(outgoing.epochs, uint64(n.keyring.CurrentEpoch(ledger)))
-		if chain.version > peer.acknowledged && peer.id.Ledger != n.id.Ledger && ledger != peer.id.Ledger {
-			outgoing.heads = append(outgoing.heads, head{ledger, chain.getHeight(), chain.getHash(chain.getHeight())})
-		}
+		isClockTrusted: n.isClockTrusted(), epochs: n.epochs, heads: n.headBuffer, salt: n.own.salt,
 	}
 	if certificate := n.findUnsentCertificate(peer); segment == nil {
 		outgoing.segment = certificate
@@ -214,7 +225,8 @@ func (n *Node) sendSummary(peer *peer, isPoll bool, segment *Segment) {
 		outgoing.manifest = manifest.Encode()
 	}
 	peer.isAcknowledgementPending = false
-	n.host.SendGossip(peer.id, outgoing.appendTo(nil))
+	n.frameBuffer = outgoing.appendTo(n.frameBuffer[:0])
+	n.host.SendGossip(peer.id, n.frameBuffer)
 }
 
 // findUnsentCertificate returns the head of the ledger of peer, or nil if peer has acknowledged it. A head
@@ -235,21 +247,23 @@ func (n *Node) findUnsentCertificate(peer *peer) *Segment {
 func (n *Node) HandleMessage(now clock.Reading, from proof.ReplicaID, encoded []byte) error {
 	n.setTime(now)
 	n.syncWithKeyring()
-	peer := n.findPeer(from)
-	if peer == nil {
-		return n.handleAdoptionMessage(from, encoded)
-	}
-	received, err := parseSummary(encoded)
-	if err != nil {
+	peer, received := n.findPeer(from), &n.received
+	if err := received.decode(encoded); err != nil {
 		return err
 	}
-	err = n.learnKeys(received)
+	if peer == nil {
+		return n.handleAdoptionMessage(from, received)
+	}
+	err := n.learnKeys(received)
 	peer.isAcknowledgementPending = peer.isAcknowledgementPending || received.needsAcknowledgement
 	if n.isAnswer(received) {
 		peer.hasAnswered = true
 		n.recordAnswer(from, received)
 	}
-	peer.hasReplied, peer.version, peer.manifestVersion, peer.epochs = true, received.version, received.manifestVersion, received.epochs
+	peer.hasReplied, peer.version, peer.manifestVersion, peer.epochs = true, received.version, received.manifestVersion, n.epochs
+	if !slices.Equal(received.epochs, n.epochs) {
+		peer.epochs = slices.Clone(received.epochs)
+	}
 	peer.acknowledged = received.acknowledged
 	if received.isPoll || received.acknowledged > n.version {
 		peer.acknowledged = 0

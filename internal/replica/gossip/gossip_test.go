@@ -45,6 +45,7 @@ func (r *testReplica) SendGossip(to proof.ReplicaID, encoded []byte) {
 		return
 	}
 	n.messageCount++
+	encoded = slices.Clone(encoded)
 	n.events = append(n.events, func() {
 		receiver := n.getLedger(to.Ledger)[to.Index]
 		if err := receiver.HandleMessage(receiver.getTime(), r.id, encoded); err != nil {
@@ -84,7 +85,7 @@ func newTestNetwork(t *testing.T) *testNetwork {
 	n := &testNetwork{t: t, now: clock.Reading{Wall: 1e15, Monotonic: clock.Start}}
 	for index := range uint8(thirdParty) * proof.ReplicaCount {
 		replica := &testReplica{network: n}
-		replica.Node = NewNode(proof.ReplicaID{Ledger: label.LedgerID(index / 4), Index: index % 4}, prooftest.NewKeyring(4), replica, DefaultOptions(), n.now)
+		replica.Node = NewNode(proof.ReplicaID{Ledger: label.LedgerID(index / 4), Index: index % 4}, prooftest.NewKeyring(4), replica, DefaultOptions(), [32]byte{}, n.now)
 		n.replicas = append(n.replicas, replica)
 	}
 	n.runFor(10 * time.Second)
@@ -164,7 +165,7 @@ func TestFalseHeadsAreNotEvidence(t *testing.T) {
 	victim := network.replicas[0]
 	forged := victim.archive[0]
 	forged.Certified.Header.Time++
-	lie := summary{time: network.now.Wall, heads: []head{{thirdParty, 1, forged.Certified.Header.Hash()}, {ledger: 200, height: 1}}, segment: &forged}
+	lie := summary{time: network.now.Wall, heads: []head{{thirdParty, 1, computeFingerprint(forged.Certified.Header.Hash(), 0), 0}, {ledger: 200, height: 1}}, segment: &forged}
 	if err := victim.HandleMessage(network.now, proof.ReplicaID{Ledger: 1}, lie.appendTo(nil)); err != nil {
 		t.Fatal(err)
 	}
@@ -207,7 +208,7 @@ func TestRestartedLedgerLearnsItsCertificate(t *testing.T) {
 	network.deliverBlock(&chain, 1)
 	network.runFor(20 * time.Second)
 	for _, replica := range network.getLedger(0) {
-		replica.Node, replica.ownHeight = NewNode(replica.id, replica.keyring, replica, DefaultOptions(), network.now), 0
+		replica.Node, replica.ownHeight = NewNode(replica.id, replica.keyring, replica, DefaultOptions(), [32]byte{}, network.now), 0
 	}
 	network.runFor(10 * time.Millisecond)
 	for _, replica := range network.getLedger(0) {
@@ -249,11 +250,12 @@ func FuzzParseSummary(f *testing.F) {
 	delivery := chain.SendMessages(1)
 	f.Add((&summary{epochs: []uint64{1}, heads: []head{{height: 3}}, segment: &Segment{delivery.Certified, delivery.Links}}).appendTo(nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if parsed, err := parseSummary(encoded); err == nil && !bytes.Equal(parsed.appendTo(nil), encoded) {
+		var parsed summary
+		if parsed.decode(encoded) == nil && !bytes.Equal(parsed.appendTo(nil), encoded) {
 			t.Fatalf("summary %x encodes as %x", encoded, parsed.appendTo(nil))
 		}
 		replica := &testReplica{network: &testNetwork{t: t}}
-		replica.Node = NewNode(proof.ReplicaID{Ledger: 1}, prooftest.NewKeyring(4), replica, DefaultOptions(), clock.Reading{Wall: 1e15})
+		replica.Node = NewNode(proof.ReplicaID{Ledger: 1}, prooftest.NewKeyring(4), replica, DefaultOptions(), [32]byte{}, clock.Reading{Wall: 1e15})
 		replica.ObserveDelivery(delivery)
 		_ = replica.HandleMessage(clock.Reading{Wall: 1e15, Monotonic: clock.Start}, proof.ReplicaID{Ledger: 2}, encoded)
 	})

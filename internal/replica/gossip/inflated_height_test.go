@@ -42,7 +42,7 @@ func TestSummaryWithAnotherSegmentIsNoAnswer(t *testing.T) {
 	network.deliverBlock(&own, 1)
 	network.deliverBlock(&other, 1)
 	restarted, sender := network.replicas[0], network.getLedger(1)[0]
-	restarted.Node = NewNode(restarted.id, restarted.keyring, restarted, DefaultOptions(), network.now)
+	restarted.Node = NewNode(restarted.id, restarted.keyring, restarted, DefaultOptions(), [32]byte{}, network.now)
 	// The sender has received the poll, and its reply is lost.
 	peer := sender.findPeer(restarted.id)
 	peer.version, peer.acknowledged = restarted.version, 0

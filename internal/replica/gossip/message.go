@@ -5,16 +5,8 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
-
-// head is the highest header of one ledger that a replica holds.
-type head struct {
-	ledger label.LedgerID
-	height uint64
-	hash   proof.Hash
-}
 
 // summary is the only gossip message.
 type summary struct {
@@ -30,9 +22,10 @@ type summary struct {
 	manifestVersion       uint64
 	// epochs holds the sender's latest key epoch of each ledger.
 	epochs []uint64
-	// heads are those that changed since the receiver's last acknowledgement. One has no hash: that of the
-	// receiver's own ledger, if the sender's archive lacks its latest certificate.
+	// heads are those that changed since the receiver's last acknowledgement. One has no fingerprint: that of the
+	// receiver's own ledger, if the sender's archive lacks its latest certificate. All others have the same salt.
 	heads []head
+	salt  uint64
 	// manifest and epochChain are what the receiver's last summary lacked.
 	manifest, epochChain []byte
 	// segment contradicts a head of the receiver, or is the latest header of the
@@ -49,9 +42,9 @@ func (s *summary) appendTo(buffer []byte) []byte {
 	for _, epoch := range s.epochs {
 		buffer = binary.AppendUvarint(buffer, epoch)
 	}
-	buffer = codec.AppendCount(buffer, len(s.heads))
+	buffer = codec.AppendCount(binary.BigEndian.AppendUint64(buffer, s.salt), len(s.heads))
 	for _, head := range s.heads {
-		buffer = append(binary.AppendUvarint(append(buffer, byte(head.ledger)), head.height), head.hash[:]...)
+		buffer = binary.BigEndian.AppendUint64(binary.AppendUvarint(append(buffer, byte(head.ledger)), head.height), head.fingerprint)
 	}
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, s.manifest), s.epochChain)
 	buffer = codec.AppendBool(buffer, s.segment != nil)
@@ -61,21 +54,23 @@ func (s *summary) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
-func parseSummary(encoded []byte) (*summary, error) {
+// decode reads exactly one summary into s, and reuses the memory of its epochs and heads.
+func (s *summary) decode(encoded []byte) error {
 	reader := codec.NewReader(encoded)
-	s := &summary{
+	epochs, heads := s.epochs, s.heads
+	*s = summary{
 		isPoll: reader.ReadBool(), needsAcknowledgement: reader.ReadBool(), isClockTrusted: reader.ReadBool(),
 		time:    receipt.Timestamp(reader.ReadUvarint()),
 		version: reader.ReadUvarint(), acknowledged: reader.ReadUvarint(), manifestVersion: reader.ReadUvarint(),
 	}
-	s.epochs = make([]uint64, reader.ReadCount("epoch", label.MaxLedgers))
+	s.epochs = codec.Resize(epochs, reader.ReadCount("epoch", label.MaxLedgers))
 	for index := range s.epochs {
 		s.epochs[index] = reader.ReadUvarint()
 	}
-	s.heads = make([]head, reader.ReadCount("head", label.MaxLedgers))
+	s.salt = reader.ReadUint64()
+	s.heads = codec.Resize(heads, reader.ReadCount("head", label.MaxLedgers))
 	for index := range s.heads {
-		s.heads[index] = head{ledger: label.LedgerID(reader.ReadUint8()), height: reader.ReadUvarint()}
-		reader.ReadInto(s.heads[index].hash[:])
+		s.heads[index] = head{ledger: label.LedgerID(reader.ReadUint8()), height: reader.ReadUvarint(), fingerprint: reader.ReadUint64(), salt: s.salt}
 	}
 	s.manifest, s.epochChain = reader.ReadBytes(), reader.ReadBytes()
 	if reader.ReadBool() {
@@ -84,5 +79,5 @@ func parseSummary(encoded []byte) (*summary, error) {
 		reader.Advance(s.segment.Links.DecodeAt(reader.Position()))
 		s.segmentEpochs = reader.ReadBytes()
 	}
-	return s, reader.Finish()
+	return reader.Finish()
 }

@@ -41,7 +41,7 @@ func TestTwoOwnReplicasConfirmClockStep(t *testing.T) {
 
 func TestSlowStartStillWaitsForOtherLedgers(t *testing.T) {
 	createdAt := clock.Reading{Wall: 1e15, Monotonic: clock.Start}
-	node := NewNode(proof.ReplicaID{}, prooftest.NewKeyring(3), nil, DefaultOptions(), createdAt)
+	node := NewNode(proof.ReplicaID{}, prooftest.NewKeyring(3), nil, DefaultOptions(), [32]byte{}, createdAt)
 	if err := node.CheckReady(createdAt.Add(10 * time.Second)); !errors.Is(err, ErrWaitingForLedgers) {
 		t.Fatalf("error is %v, expected %v", err, ErrWaitingForLedgers)
 	}
