@@ -78,21 +78,3 @@ func (s *server) handleDisconnect(peer proof.ReplicaID) {
 		s.loop.submitFrom(&s.peerQuotas[peer.Ledger][peer.Index], 0, func(clock.Reading) { s.machine.HandlePeerDisconnect(peer) })
 	}
 }
-
-// scheduleCollection batches the frames of other ledgers while the replica is a leader
-// that may not propose yet. It returns when to collect them.
-func (s *server) scheduleCollection(now clock.Instant) clock.Instant {
-	s.collectAt = s.machine.NextProposalTime()
-	if s.collectAt <= now {
-		s.collectAt = clock.Never
-	}
-	s.transport.RemoteReads.SetEnabled(s.collectAt != clock.Never)
-	return s.collectAt
-}
-
-func (s *server) maybeCollectFrames(now clock.Reading) {
-	if now.Monotonic >= s.collectAt {
-		s.collectAt = clock.Never
-		s.transport.RemoteReads.CollectFrames()
-	}
-}

@@ -109,9 +109,8 @@ type server struct {
 	// keyProofPath is beside the high-water mark, so that it outlasts the data directory.
 	keyProofPath string
 	// tuner is nil unless Config.SharedMachine is set.
-	tuner *sharedmachine.Tuner
-	// collectAt is when to read the batched frames of other ledgers, or clock.Never.
-	collectAt clock.Instant
+	tuner  *sharedmachine.Tuner
+	remote remoteFrames
 }
 
 // Run serves as the configured replica until ctx ends or the replica fails. An
@@ -237,7 +236,7 @@ func (s *server) runMachine(ctx context.Context) (err error) {
 }
 
 func (s *server) advance(now clock.Reading) (clock.Instant, error) {
-	if now.Monotonic >= s.collectAt {
+	if now.Monotonic >= s.remote.collectAt {
 		// The proposal became due during this round's inputs, and must not miss the batched frames.
 		return now.Monotonic, nil
 	}
@@ -263,7 +262,7 @@ func (s *server) startListeners(config Config) (closeListeners func(), err error
 	}
 	clients := newClientListener(s, listener.Addr())
 	s.transport = transport.New(transport.Config{
-		Identity: s.identity, Listener: listener, Receive: s.receiveFrame, HandleDisconnect: s.handleDisconnect,
+		Identity: s.identity, Listener: listener, Receive: s.receiveFrame, NotifyFrames: s.submitRemoteFrames, HandleDisconnect: s.handleDisconnect,
 		AcceptClient: clients.addConnection, Logger: s.logger,
 	})
 	closeMonitor, err := s.startMonitor(config)

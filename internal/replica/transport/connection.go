@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"encoding/binary"
-	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -15,13 +14,8 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-const (
-	lengthPrefixBytes = 4
-	// tlsRecordBytes is the largest plaintext of one TLS record.
-	tlsRecordBytes = 16 << 10
-	// maxUnprovenBytes bounds what a length prefix alone can make us allocate.
-	maxUnprovenBytes = 2 << 20
-)
+// tlsRecordBytes is the largest plaintext of one TLS record.
+const tlsRecordBytes = 16 << 10
 
 // recordWriters pack prefixes and frames into full TLS records. They are
 // pooled because most connections are idle.
@@ -35,6 +29,7 @@ type connection struct {
 	peerKey  receipt.PublicKey
 	counters *Counters
 	isClosed atomic.Bool
+	frames   frameReader
 }
 
 func newConnection(secured *tls.Conn, socket *socket, counters *Counters) (*connection, error) {
@@ -106,22 +101,4 @@ func (c *connection) encodeFrames(output io.Writer, frames [][]byte) {
 	}
 	writer.Reset(nil)
 	recordWriters.Put(writer)
-}
-
-func readFrame(source io.Reader) ([]byte, error) {
-	var prefix [lengthPrefixBytes]byte
-	if _, err := io.ReadFull(source, prefix[:]); err != nil {
-		return nil, err
-	}
-	size := binary.BigEndian.Uint32(prefix[:])
-	if size > MaxFrameBytes {
-		return nil, fmt.Errorf("frame size is %d, limit is %d", size, MaxFrameBytes)
-	}
-	frame := make([]byte, min(size, maxUnprovenBytes))
-	_, err := io.ReadFull(source, frame)
-	if err == nil && size > maxUnprovenBytes {
-		frame = append(frame, make([]byte, size-maxUnprovenBytes)...)
-		_, err = io.ReadFull(source, frame[maxUnprovenBytes:])
-	}
-	return frame, err
 }

@@ -202,6 +202,10 @@ func (p *peer) secureConnection(dialed net.Conn) error {
 // addConnection starts to use an authenticated connection.
 func (p *peer) addConnection(side direction, secured *tls.Conn, socket *socket) error {
 	added, err := newConnection(secured, socket, &p.transport.Counters)
+	isPolled := p.id.Ledger != p.transport.config.Identity.ID.Ledger && p.transport.RemoteReads.sockets != nil
+	if err == nil && isPolled {
+		err = socket.detach()
+	}
 	if err != nil {
 		return err
 	}
@@ -212,13 +216,28 @@ func (p *peer) addConnection(side direction, secured *tls.Conn, socket *socket) 
 	}
 	p.connections[side], p.newest = added, added
 	p.startSending()
-	go p.serveConnection(added)
+	if isPolled {
+		go p.transport.RemoteReads.addConnection(p, added)
+	} else {
+		go p.serveConnection(added)
+	}
 	return nil
 }
 
 func (p *peer) serveConnection(source *connection) {
 	defer context.AfterFunc(p.transport.ctx, source.close)()
-	err := p.receiveFrames(source)
+	for {
+		frame, err := p.readFrame(source)
+		if err != nil {
+			p.finishConnection(source, err)
+			return
+		}
+		p.transport.config.Receive(p.id, frame)
+	}
+}
+
+// finishConnection follows the last read from source, which has failed with err.
+func (p *peer) finishConnection(source *connection, err error) {
 	p.transport.config.Logger.Debug("connection closed", "peer", p.id.String(), "error", err)
 	source.close()
 	p.mutex.Lock()
@@ -230,21 +249,18 @@ func (p *peer) serveConnection(source *connection) {
 	}
 }
 
-func (p *peer) receiveFrames(source *connection) error {
-	if p.id.Ledger != p.transport.config.Identity.ID.Ledger {
-		leaveBatcher := source.socket.joinBatcher(p.transport.RemoteReads)
-		defer leaveBatcher()
+func (p *peer) readFrame(source *connection) ([]byte, error) {
+	if source.isClosed.Load() {
+		return nil, net.ErrClosed
 	}
-	for {
-		frame, err := readFrame(source.secured)
-		if err != nil {
-			return err
-		}
-		if key, _ := p.transport.config.Identity.Keyring.CurrentKey(p.id); key != source.peerKey {
-			return fmt.Errorf("key %s is retired", source.peerKey)
-		}
-		p.transport.Counters.ReceivedFrames.Add(1)
-		p.transport.Counters.ReceivedBytes.Add(uint64(len(frame)))
-		p.transport.config.Receive(p.id, frame)
+	frame, err := source.frames.readFrame(source.secured)
+	if err != nil {
+		return nil, err
 	}
+	if key, _ := p.transport.config.Identity.Keyring.CurrentKey(p.id); key != source.peerKey {
+		return nil, fmt.Errorf("key %s is retired", source.peerKey)
+	}
+	p.transport.Counters.ReceivedFrames.Add(1)
+	p.transport.Counters.ReceivedBytes.Add(uint64(len(frame)))
+	return frame, nil
 }

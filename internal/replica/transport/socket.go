@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -25,9 +24,11 @@ var ciphertextBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // when the kernel's buffer is full, which crypto/tls would treat as fatal.
 type socket struct {
 	*rawsocket.Socket
-	// batch is nil unless the connection is to another ledger. isDrained is set if the last read emptied the socket.
-	batch     *batchMember
-	isDrained bool
+	// detached is nil unless the Poller reads the socket. Read then returns EAGAIN,
+	// without a system call, once it has read readableBytes or has emptied the socket.
+	detached      *detachedSocket
+	readableBytes int
+	isDrained     bool
 
 	// mutex is needed because crypto/tls also writes from Read, for a key update.
 	mutex       sync.Mutex
@@ -95,28 +96,22 @@ func (s *socket) flush() error {
 
 // Read implements net.Conn. crypto/tls serializes its calls.
 func (s *socket) Read(data []byte) (int, error) {
-	if s.batch == nil {
+	switch {
+	case s.detached == nil:
 		return s.ReadOnce(data, true)
+	case s.isDrained || s.readableBytes <= 0:
+		return 0, syscall.EAGAIN // crypto/tls keeps its state after this error.
 	}
-	for {
-		mayBlock := s.isDrained && !s.batch.waitForCollection()
-		byteCount, err := s.ReadOnce(data, mayBlock)
-		s.isDrained = byteCount < len(data)
-		if !errors.Is(err, syscall.EAGAIN) {
-			s.batch.recordRead(byteCount)
-			return byteCount, err
-		}
-	}
+	byteCount, err := s.ReadOnce(data, false)
+	s.isDrained, s.readableBytes = byteCount < len(data), s.readableBytes-byteCount
+	return byteCount, err
 }
 
-// joinBatcher must precede the first Read after the handshake.
-func (s *socket) joinBatcher(batcher *ReadBatcher) (leave func()) {
-	s.batch = batcher.newMember(func(byteCount int) {
-		err := setWakeupThreshold(s.Raw, byteCount)
-		if err != nil {
-			// With a threshold that cannot be lowered, small frames would never be read.
-			_ = s.Close()
-		}
-	})
-	return s.batch.leaveBatch
+// detach must follow the handshake, and precede any other use of s.
+func (s *socket) detach() (err error) {
+	s.detached, err = detachSocket(s.Conn, s.Raw)
+	if err == nil {
+		s.Socket, err = rawsocket.New(s.detached)
+	}
+	return err
 }

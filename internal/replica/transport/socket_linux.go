@@ -14,18 +14,9 @@ const retransmissionTimeout = 6 * time.Second
 // unacknowledged. TCP's own backoff would leave it silent for minutes after a
 // partition has ended.
 func limitRetransmission(raw syscall.RawConn) error {
-	return setOption(raw, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(retransmissionTimeout.Milliseconds()))
-}
-
-// setWakeupThreshold hides fewer than byteCount received bytes from epoll. A non-blocking read still returns them.
-func setWakeupThreshold(raw syscall.RawConn, byteCount int) error {
-	return setOption(raw, unix.SOL_SOCKET, unix.SO_RCVLOWAT, byteCount)
-}
-
-func setOption(raw syscall.RawConn, level, option, value int) error {
 	var optionErr error
 	err := raw.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), level, option, value)
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(retransmissionTimeout.Milliseconds()))
 	})
 	return errors.Join(err, optionErr)
 }

@@ -41,7 +41,10 @@ type ReceiveFunc func(from proof.ReplicaID, frame []byte)
 type Config struct {
 	Identity *identity.Replica
 	Listener net.Listener
-	Receive  ReceiveFunc
+	// Receive gets the frames that RemoteReads does not read.
+	Receive ReceiveFunc
+	// NotifyFrames asks for a later call of RemoteReads.TakeFrames. It must not block.
+	NotifyFrames func()
 	// HandleDisconnect is called, after the last frame, when a peer has closed or
 	// reset its last connection, as the exit of its process does.
 	HandleDisconnect func(peer proof.ReplicaID)
@@ -65,8 +68,8 @@ type Counters struct {
 // Transport connects one replica to all others. It is safe for concurrent use.
 type Transport struct {
 	Counters Counters
-	// RemoteReads controls when frames from other ledgers are read. It starts disabled.
-	RemoteReads *ReadBatcher
+	// RemoteReads reads the frames from other ledgers.
+	RemoteReads *Poller
 
 	config            Config
 	pendingHandshakes *connlimit.Pool
@@ -82,7 +85,7 @@ type Transport struct {
 func New(config Config) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Transport{
-		RemoteReads: newReadBatcher(), config: config, pendingHandshakes: connlimit.NewPool(maxPendingHandshakes),
+		RemoteReads: newPoller(config.NotifyFrames), config: config, pendingHandshakes: connlimit.NewPool(maxPendingHandshakes),
 		ctx: ctx, cancel: cancel, peers: make(map[proof.ReplicaID]*peer),
 	}
 }
@@ -94,7 +97,7 @@ func (t *Transport) Send(to proof.ReplicaID, frame []byte) { t.getPeer(to).sendF
 // Close closes the listener and all connections to replicas.
 func (t *Transport) Close() error {
 	t.cancel()
-	t.RemoteReads.SetEnabled(false)
+	t.RemoteReads.close()
 	return t.config.Listener.Close()
 }
 

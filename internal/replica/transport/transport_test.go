@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
@@ -27,6 +28,8 @@ type receivedFrame struct {
 type testLedger struct {
 	t       testing.TB
 	keyring *proof.Keyring
+	// isRemote puts each transport into another ledger.
+	isRemote bool
 	// disconnected receives the peers that any transport has lost.
 	disconnected chan proof.ReplicaID
 	keys         [proof.ReplicaCount]ed25519.PrivateKey
@@ -34,18 +37,41 @@ type testLedger struct {
 	received     [proof.ReplicaCount]chan receivedFrame
 }
 
-func newTestLedger(t testing.TB) *testLedger {
-	ledger, manifest := &testLedger{t: t, disconnected: make(chan proof.ReplicaID, 64)}, &proof.Manifest{Ledgers: make([]proof.LedgerInfo, 1)}
+func newTestLedger(t testing.TB) *testLedger { return newTestTransports(t, false) }
+
+func newTestTransports(t testing.TB, isRemote bool) *testLedger {
+	ledger := &testLedger{t: t, isRemote: isRemote, disconnected: make(chan proof.ReplicaID, 64)}
+	manifest := &proof.Manifest{Ledgers: make([]proof.LedgerInfo, proof.ReplicaCount)}
 	var listeners [proof.ReplicaCount]net.Listener
 	for index := range listeners {
 		ledger.keys[index], listeners[index] = identity.GenerateKey(), ledger.openListener("127.0.0.1:0")
-		manifest.Ledgers[0].Replicas[index] = proof.ReplicaInfo{Key: identity.GetPublicKey(ledger.keys[index]), Address: listeners[index].Addr().String()}
+		manifest.Ledgers[ledger.getID(uint8(index)).Ledger].Replicas[index] = proof.ReplicaInfo{
+			Key: identity.GetPublicKey(ledger.keys[index]), Address: listeners[index].Addr().String(),
+		}
 	}
 	ledger.keyring = proof.NewKeyring(manifest, nil)
 	for index, listener := range listeners {
 		ledger.startTransport(uint8(index), listener)
 	}
 	return ledger
+}
+
+// runWithBothReaders runs test for replicas of one ledger, and for those of different ledgers, which the Poller reads.
+func runWithBothReaders(t *testing.T, test func(t *testing.T, ledger *testLedger)) {
+	for name, isRemote := range map[string]bool{"local": false, "remote": true} {
+		t.Run(name, func(t *testing.T) { test(t, newTestTransports(t, isRemote)) })
+	}
+}
+
+func (l *testLedger) getID(index uint8) proof.ReplicaID {
+	if l.isRemote {
+		return proof.ReplicaID{Ledger: label.LedgerID(index), Index: index}
+	}
+	return proof.ReplicaID{Index: index}
+}
+
+func (l *testLedger) restartTransport(index uint8) {
+	l.startTransport(index, l.openListener(l.keyring.Manifest().Ledgers[l.getID(index).Ledger].Replicas[index].Address))
 }
 
 func (l *testLedger) openListener(address string) net.Listener {
@@ -58,25 +84,39 @@ func (l *testLedger) openListener(address string) net.Listener {
 
 func (l *testLedger) startTransport(index uint8, listener net.Listener) {
 	received, done := make(chan receivedFrame), l.t.Context().Done()
+	receive := func(from proof.ReplicaID, frame []byte) {
+		select {
+		case received <- receivedFrame{from, frame}:
+		case <-done:
+		}
+	}
+	notifications := make(chan struct{}, 1)
 	transport := New(Config{
-		Identity: &identity.Replica{Keyring: l.keyring, ID: proof.ReplicaID{Index: index}, Key: l.keys[index]},
+		Identity: &identity.Replica{Keyring: l.keyring, ID: l.getID(index), Key: l.keys[index]},
 		Listener: listener, Logger: slog.New(slog.DiscardHandler),
 		HandleDisconnect: func(peer proof.ReplicaID) { l.disconnected <- peer },
 		AcceptClient:     func(connection *tls.Conn) { _ = connection.Close() },
-		Receive: func(from proof.ReplicaID, frame []byte) {
-			select {
-			case received <- receivedFrame{from, frame}:
-			case <-done:
-			}
-		},
+		Receive:          receive, NotifyFrames: func() { notifications <- struct{}{} },
 	})
+	go func() {
+		for {
+			select {
+			case <-notifications:
+				for _, frame := range transport.RemoteReads.TakeFrames(nil) {
+					receive(frame.From, frame.Content)
+				}
+			case <-done:
+				return
+			}
+		}
+	}()
 	l.transports[index], l.received[index] = transport, received
 	go transport.Serve()
 	l.t.Cleanup(func() { _ = transport.Close() })
 }
 
 func (l *testLedger) sendFrame(from, to uint8, frame []byte) {
-	l.transports[from].Send(proof.ReplicaID{Index: to}, frame)
+	l.transports[from].Send(l.getID(to), frame)
 }
 
 func (l *testLedger) requireFrame(from, to uint8, expected []byte) {
@@ -92,7 +132,11 @@ func (l *testLedger) requireFrame(from, to uint8, expected []byte) {
 }
 
 func TestFramesArriveIntactAndInOrder(t *testing.T) {
-	ledger, content := newTestLedger(t), make([]byte, maxUnprovenBytes+4096)
+	runWithBothReaders(t, testFramesArriveIntactAndInOrder)
+}
+
+func testFramesArriveIntactAndInOrder(t *testing.T, ledger *testLedger) {
+	content := make([]byte, maxUnprovenBytes+4096)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	ledger.sendFrame(0, 1, content[:1])
 	ledger.requireFrame(0, 1, content[:1])
@@ -104,6 +148,7 @@ func TestFramesArriveIntactAndInOrder(t *testing.T) {
 	for _, size := range []int{0, 1, tlsRecordBytes - lengthPrefixBytes, maxInlineFrameBytes + 1, flushIntervalBytes + 1, len(content), 3} {
 		frames = append(frames, content[:size])
 	}
+	ledger.transports[1].getPeer(ledger.getID(0)).maxQueueBytes = maxLocalQueueBytes
 	for _, frame := range frames {
 		ledger.sendFrame(1, 0, frame)
 	}
@@ -113,8 +158,12 @@ func TestFramesArriveIntactAndInOrder(t *testing.T) {
 }
 
 func TestStalledPeerCostsBoundedMemory(t *testing.T) {
+	runWithBothReaders(t, testStalledPeerCostsBoundedMemory)
+}
+
+func testStalledPeerCostsBoundedMemory(t *testing.T, ledger *testLedger) {
 	const frameCount, frameBytes = 200, 1 << 20
-	ledger, frame := newTestLedger(t), make([]byte, frameBytes)
+	frame := make([]byte, frameBytes)
 	ledger.sendFrame(0, 1, nil)
 	ledger.requireFrame(0, 1, nil)
 	for range frameCount {
@@ -129,7 +178,10 @@ func TestStalledPeerCostsBoundedMemory(t *testing.T) {
 }
 
 func TestSenderReconnectsAfterRestart(t *testing.T) {
-	ledger := newTestLedger(t)
+	runWithBothReaders(t, testSenderReconnectsAfterRestart)
+}
+
+func testSenderReconnectsAfterRestart(t *testing.T, ledger *testLedger) {
 	ledger.sendFrame(0, 1, nil)
 	ledger.requireFrame(0, 1, nil)
 	_ = ledger.transports[1].Close()
@@ -137,7 +189,7 @@ func TestSenderReconnectsAfterRestart(t *testing.T) {
 	if peer.Index != 1 {
 		t.Errorf("the disconnected peer is %s, expected index 1", peer)
 	}
-	ledger.startTransport(1, ledger.openListener(ledger.keyring.Manifest().Ledgers[0].Replicas[1].Address))
+	ledger.restartTransport(1)
 	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); {
 		ledger.sendFrame(0, 1, nil)
 		select {
@@ -153,7 +205,7 @@ func TestReplicaWithAnotherKeyExchangesNoFrame(t *testing.T) {
 	ledger := newTestLedger(t)
 	_ = ledger.transports[1].Close()
 	ledger.keys[1] = ledger.keys[2]
-	ledger.startTransport(1, ledger.openListener(ledger.keyring.Manifest().Ledgers[0].Replicas[1].Address))
+	ledger.restartTransport(1)
 	for to := range uint8(2) {
 		ledger.sendFrame(1-to, to, nil)
 		for timeout := time.After(testTimeout); ledger.transports[to].Counters.FailedHandshakes.Load() == 0; {
@@ -173,7 +225,7 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 2, 7})
 	f.Add(binary.BigEndian.AppendUint32(nil, MaxFrameBytes+1))
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		frame, err := readFrame(bytes.NewReader(stream))
+		frame, err := new(frameReader).readFrame(bytes.NewReader(stream))
 		if err == nil && !bytes.HasPrefix(stream, append(binary.BigEndian.AppendUint32(nil, uint32(len(frame))), frame...)) {
 			t.Fatalf("frame is %x, expected the start of %x", frame, stream)
 		}
