@@ -72,6 +72,9 @@ func (r *Replica) buildPayload() ([]byte, *execution.Inputs) {
 	if isLegacy {
 		return inputs.EncodePayload(), inputs
 	}
+	if rulesVersion == 0 && r.config.GetIdleCPURatio != nil {
+		inputs.IsSerial = r.partitions.SelectSerial(r.loop.Now(), r.core.GetExecutionTime(), r.config.GetIdleCPURatio())
+	}
 	maxBytes := r.core.CongestionWindow()
 	requests, requestBytes := r.pool.SelectRequests(maxBytes)
 	deliveries := r.endpoint.SelectDeliveries(min(maxBytes-requestBytes, blockdata.MaxDeliveryBytes))

@@ -57,6 +57,7 @@ type Replica struct {
 	memoryGuard  *memoryguard.Guard
 	sessions     *session.Registry
 	pacer        *pacing.Pacer
+	partitions   execution.PartitionPolicy
 
 	// startConsensus sets these, so they are nil while New replays the log.
 	core     *consensus.Core

@@ -22,5 +22,6 @@ func IsBarrier(encoded []byte) bool {
 	for range reader.ReadCount("delivery", channel.MaxBlockDeliveries) {
 		reader.ReadBytes()
 	}
+	skipSerialMarker(&reader, encoded)
 	return reader.Finish() != nil
 }

@@ -30,7 +30,12 @@ type Payload struct {
 	Deliveries [][]byte
 	// RulesVersion is that of ledger.BlockContext. 0 is not encoded.
 	RulesVersion uint8
+	// IsSerial is that of ledger.BlockContext. It is not encoded in a block that sets RulesVersion.
+	IsSerial bool
 }
+
+// serialMarker takes the position of the rules version.
+const serialMarker = 0xff
 
 // Encode returns the canonical encoding of p.
 func (p *Payload) Encode() []byte {
@@ -42,6 +47,8 @@ func (p *Payload) AppendTo(buffer []byte) []byte {
 	buffer = AppendList(AppendList(buffer, p.Requests), p.Deliveries)
 	if p.RulesVersion > 0 {
 		buffer = append(buffer, p.RulesVersion)
+	} else if p.IsSerial {
+		buffer = append(buffer, serialMarker)
 	}
 	return buffer
 }
@@ -56,7 +63,7 @@ func ParsePayload(encoded []byte) (Payload, error) {
 		Requests:   ReadList(&reader, "request", MaxRequests),
 		Deliveries: ReadList(&reader, "delivery", channel.MaxBlockDeliveries),
 	}
-	if reader.Len() > 0 {
+	if payload.IsSerial = skipSerialMarker(&reader, encoded); reader.Len() > 0 {
 		payload.RulesVersion = reader.ReadUint8()
 		if err := ledger.CheckRulesVersion(payload.RulesVersion); err != nil {
 			return Payload{}, err
@@ -69,6 +76,11 @@ func ParsePayload(encoded []byte) (Payload, error) {
 		return Payload{}, err
 	}
 	return payload, nil
+}
+
+// skipSerialMarker reports whether serialMarker is all that reader has left of encoded, and then reads it.
+func skipSerialMarker(reader *codec.Reader, encoded []byte) bool {
+	return reader.Len() == 1 && encoded[len(encoded)-1] == serialMarker && reader.ReadUint8() == serialMarker
 }
 
 // ParseDeliveries decodes the deliveries of p.

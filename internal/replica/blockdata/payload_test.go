@@ -10,12 +10,20 @@ import (
 func FuzzParsePayload(f *testing.F) {
 	f.Add((&Payload{}).Encode())
 	f.Add((&Payload{Requests: [][]byte{{1, 2}, {}}, Deliveries: [][]byte{{3}}}).Encode())
+	f.Add((&Payload{IsSerial: true}).Encode())
 	f.Add([]byte{0xff, 0xff, 0xff, 0x7f})
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if payload, err := ParsePayload(encoded); err == nil && !bytes.Equal(payload.Encode(), encoded) {
 			t.Fatalf("%x re-encodes as %x", encoded, payload.Encode())
 		}
 	})
+}
+
+func TestSerialPayloadIsNoBarrier(t *testing.T) {
+	encoded := (&Payload{Deliveries: [][]byte{{serialMarker}}, IsSerial: true}).Encode()
+	if payload, err := ParsePayload(encoded); err != nil || !payload.IsSerial || IsBarrier(encoded) {
+		t.Errorf("IsSerial is %v with error %v and IsBarrier is %v, expected true, nil and false", payload.IsSerial, err, IsBarrier(encoded))
+	}
 }
 
 func FuzzSplitEvents(f *testing.F) {

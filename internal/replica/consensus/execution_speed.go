@@ -22,6 +22,9 @@ type executionSample struct {
 	fastAt time.Duration
 }
 
+// GetExecutionTime returns the total time in which the execute stage has had a task.
+func (c *Core) GetExecutionTime() time.Duration { return c.timers.executionTime }
+
 // compareExecutionTime evaluates the Status.ExecutionTime of the leader. Its followers get the same
 // broadcasts, so their suspicions coincide.
 func (c *Core) compareExecutionTime(leaderTime time.Duration) {

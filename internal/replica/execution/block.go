@@ -123,7 +123,9 @@ func (e *Engine) applyInputs(block *consensus.Block, inputs *Inputs, rulesVersio
 	}
 	e.prepareBatches(inputs, func() {
 		batches := e.applyDeliveries(inputs)
-		context := ledger.BlockContext{Height: block.Height, Time: block.Time, Unresponsive: e.channels.Unresponsive(), RulesVersion: rulesVersion}
+		context := ledger.BlockContext{
+			Height: block.Height, Time: block.Time, Unresponsive: e.channels.Unresponsive(), RulesVersion: rulesVersion, IsSerial: inputs.IsSerial,
+		}
 		e.executor.ExecuteBlock(context, inputs.Requests, batches, e.executed)
 		e.executed.OwnerKeys, e.executed.HasUndecidedOrder = e.ledger.CopyOwnerKeys(), e.ledger.HasUndecidedOrder()
 	})

@@ -86,6 +86,22 @@ func TestWindowGivesTheHeadersOfSingleBlocks(t *testing.T) {
 	}
 }
 
+func TestSerialBlockUsesNoPartition(t *testing.T) {
+	for _, isSerial := range []bool{false, true} {
+		engine, block := newTestEngine(t), newReadBlock()
+		engine.ExecuteBlock(block, engine.DecodePayload(block.Payload))
+		notice := (&message.Message{Kind: message.KindSettleNotice}).AppendTo(nil)
+		delivery := proof.Delivery{Batches: []proof.Batch{{Messages: slices.Repeat([][]byte{notice}, 20_000)}}}
+		delivery.Certified.Header.Ledger = 1
+		inputs := engine.DecodePayload((&Inputs{IsSerial: isSerial}).EncodePayload())
+		inputs.Deliveries = []*proof.Delivery{&delivery}
+		engine.ExecuteBlock(&consensus.Block{Height: 2, Time: block.Time}, inputs)
+		if count := engine.Ledger().ParallelInputCount; (count == 0) != isSerial {
+			t.Errorf("IsSerial is %v, and partitions have executed %d inputs", isSerial, count)
+		}
+	}
+}
+
 func TestDivergentReplayHalts(t *testing.T) {
 	engine, block := newTestEngine(t), newReadBlock()
 	engine.ReplayBlock(block, engine.PreparePayload(block.Payload), &proof.CertifiedHeader{Header: proof.Header{Height: 1}})

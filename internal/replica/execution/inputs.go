@@ -22,6 +22,7 @@ type Inputs struct {
 	Requests     []ledger.PreparedRequest
 	Deliveries   []*proof.Delivery
 	RulesVersion uint8
+	IsSerial     bool
 	// Batches holds every batch of every delivery, in order, once the block is executed.
 	Batches []ledger.PreparedBatch
 
@@ -35,7 +36,9 @@ type Inputs struct {
 
 // EncodePayload returns the payload that decodes to i.
 func (i *Inputs) EncodePayload() []byte {
-	payload := blockdata.Payload{Requests: make([][]byte, len(i.Requests)), Deliveries: make([][]byte, len(i.Deliveries)), RulesVersion: i.RulesVersion}
+	payload := blockdata.Payload{
+		Requests: make([][]byte, len(i.Requests)), Deliveries: make([][]byte, len(i.Deliveries)), RulesVersion: i.RulesVersion, IsSerial: i.IsSerial,
+	}
 	for index := range i.Requests {
 		payload.Requests[index] = i.Requests[index].Encoded
 	}
@@ -67,7 +70,7 @@ func parsePayload(encoded []byte) (_ *Inputs, requests [][]byte, _ error) {
 	if err != nil {
 		return &Inputs{}, nil, err
 	}
-	return &Inputs{Deliveries: deliveries, RulesVersion: payload.RulesVersion}, payload.Requests, nil
+	return &Inputs{Deliveries: deliveries, RulesVersion: payload.RulesVersion, IsSerial: payload.IsSerial}, payload.Requests, nil
 }
 
 // DecodePayload decodes a payload that a quorum has verified. A malformed one yields

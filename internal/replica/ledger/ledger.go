@@ -110,7 +110,7 @@ func New(config Config, store *table.Store, verifier signing.Verifier) *Ledger {
 // modified, so they can be executed again after a rollback.
 func (l *Ledger) ExecuteBlock(inputs BlockContext, requests []PreparedRequest, batches []PreparedBatch, output Output) {
 	l.context.BeginBlock(inputs, output)
-	l.usesPartitions = sumInputBytes(requests, batches) >= l.config.MinParallelBytes
+	l.usesPartitions = !inputs.IsSerial && sumInputBytes(requests, batches) >= l.config.MinParallelBytes
 	l.maybeRaiseRulesVersion(inputs.RulesVersion)
 	l.maybeApplyOwnRetirement(requests)
 	messageCount := l.applyBatches(batches)

@@ -18,6 +18,8 @@ type Inputs struct {
 	Unresponsive label.Set
 	// RulesVersion applies from this block on, if it is above the one in effect.
 	RulesVersion uint8
+	// IsSerial means that the leader has chosen no partitions, however large the block is.
+	IsSerial bool
 }
 
 // Output receives the effects of a block. It must copy its arguments. The calls can be on any thread, one at a time.
