@@ -318,9 +318,12 @@ type Read struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
 	// Concatenated 16-byte receipt IDs, at most MaxReadReceipts.
-	ReceiptIds    []byte `protobuf:"bytes,2,opt,name=receipt_ids,json=receiptIds,proto3" json:"receipt_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReceiptIds []byte `protobuf:"bytes,2,opt,name=receipt_ids,json=receiptIds,proto3" json:"receipt_ids,omitempty"`
+	// Selects the entry of this issuer's registry, for each ID that has one, instead of the
+	// ledger's record. Such a view has no label, and names the receipt's controller.
+	PrefersRegistry bool `protobuf:"varint,3,opt,name=prefers_registry,json=prefersRegistry,proto3" json:"prefers_registry,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
@@ -365,6 +368,13 @@ func (x *Read) GetReceiptIds() []byte {
 		return x.ReceiptIds
 	}
 	return nil
+}
+
+func (x *Read) GetPrefersRegistry() bool {
+	if x != nil {
+		return x.PrefersRegistry
+	}
+	return false
 }
 
 // Query is any request off the settlement path. The response is a QueryResult
@@ -940,11 +950,12 @@ const file_api_api_proto_rawDesc = "" +
 	"\x0fis_registration\x18\x03 \x01(\bR\x0eisRegistration\x12 \n" +
 	"\vdestination\x18\x04 \x01(\rR\vdestination\x12\x18\n" +
 	"\aissuers\x18\x05 \x01(\fR\aissuers\x12%\n" +
-	"\x0esettled_height\x18\x06 \x01(\x04R\rsettledHeight\"9\n" +
+	"\x0esettled_height\x18\x06 \x01(\x04R\rsettledHeight\"d\n" +
 	"\x04Read\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1f\n" +
 	"\vreceipt_ids\x18\x02 \x01(\fR\n" +
-	"receiptIds\"A\n" +
+	"receiptIds\x12)\n" +
+	"\x10prefers_registry\x18\x03 \x01(\bR\x0fprefersRegistry\"A\n" +
 	"\x05Query\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x12\n" +

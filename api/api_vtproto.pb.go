@@ -248,6 +248,16 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PrefersRegistry {
+		i--
+		if m.PrefersRegistry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.ReceiptIds) > 0 {
 		i -= len(m.ReceiptIds)
 		copy(dAtA[i:], m.ReceiptIds)
@@ -906,6 +916,9 @@ func (m *Read) SizeVT() (n int) {
 	l = len(m.ReceiptIds)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PrefersRegistry {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1671,6 +1684,26 @@ func (m *Read) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReceiptIds = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PrefersRegistry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PrefersRegistry = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

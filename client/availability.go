@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"cmp"
@@ -17,8 +16,10 @@ import (
 )
 
 const (
-	// monitorInterval is how often a client checks the ledgers that it has used.
+	// monitorInterval is how often a client asks one ledger for a newer manifest.
 	monitorInterval = 2 * time.Second
+	// After readinessRenewalAge, an order starts a new check of its ledger. After readinessTimeout more, it waits for that check.
+	readinessRenewalAge = 2 * time.Second
 	// readinessTimeout is how long a ledger has to report that it is ready. It
 	// exceeds the delay of a reconnection, so a ledger that has just returned passes.
 	readinessTimeout      = 3 * time.Second
@@ -35,7 +36,7 @@ func (c *Client) CheckRoute(ctx context.Context, request *Request) error {
 	}
 	sources, decider := request.getRoute()
 	unchecked := c.listUncheckedLedgers(sources, decider)
-	if !c.getSession(decider).isReady.Load() {
+	if !c.getSession(decider).isReady() {
 		unchecked.Add(decider)
 	}
 	return c.checkReadiness(ctx, unchecked)
@@ -46,12 +47,12 @@ func (c *Client) CheckRoute(ctx context.Context, request *Request) error {
 func (c *Client) listUncheckedLedgers(sources label.Set, decider label.LedgerID) (unchecked label.Set) {
 	if sources.Len() > 1 {
 		for source := range sources.All() {
-			if !c.getSession(source).isReady.Load() {
+			if !c.getSession(source).isReady() {
 				unchecked.Add(source)
 			}
 		}
 	}
-	if !sources.Contains(decider) && !c.getSession(decider).isReady.Load() {
+	if !sources.Contains(decider) && !c.getSession(decider).isReady() {
 		unchecked.Add(decider)
 	}
 	return unchecked
@@ -70,12 +71,28 @@ func (c *Client) checkReadiness(ctx context.Context, ledgers label.Set) error {
 	return nil
 }
 
-// waitUntilReady updates s.isReady. Concurrent calls share one check. It takes the lock.
+// isReady reports whether a recent check has passed, and renews it in the background. It needs no lock.
+func (s *session) isReady() bool {
+	now := time.Since(clockOrigin)
+	age, checkedAt := now-time.Duration(s.readyAt.Load()), s.readinessCheckedAt.Load()
+	if age > readinessRenewalAge+readinessTimeout {
+		return false
+	}
+	if age > readinessRenewalAge && now-time.Duration(checkedAt) > readinessRenewalAge && s.readinessCheckedAt.CompareAndSwap(checkedAt, int64(now)) {
+		go func() { _ = s.waitUntilReady(s.client.ctx) }() // The next order reports a failure.
+	}
+	return true
+}
+
+// waitUntilReady updates s.readyAt. Concurrent calls share one check. It takes the lock.
 func (s *session) waitUntilReady(ctx context.Context) error {
 	results := s.readinessCheck.DoChan("", func() (any, error) {
-		isReady := s.pollReadiness()
-		s.isReady.Store(isReady)
-		return isReady, nil
+		if !s.pollReadiness() {
+			s.readyAt.Store(0)
+			return false, nil
+		}
+		s.readyAt.Store(int64(time.Since(clockOrigin)))
+		return true, nil
 	})
 	select {
 	case result := <-results:
@@ -145,27 +162,38 @@ func (s *session) seemsDown() bool {
 	return s.hasOutage()
 }
 
-// hasOutage reports whether too few replicas accept connections, or no quorum has answered the last poll of monitorLedgers.
+// hasOutage is isUnresponsive, but leaves a ledger that accepts connections maxReportAge since its last report.
 func (s *session) hasOutage() bool {
-	silentSince := max(s.createdAt, time.Duration(s.reportedAt.Load()))
-	return s.now-silentSince > maxReportAge || s.isUnreachable()
+	return s.isUnreachable() || s.isUnresponsive() && min(s.now-s.createdAt, s.getReportAge(s.now)) > maxReportAge
 }
 
-// monitorLedgers keeps the manifest and the readiness of the ledgers in use current.
+// seemsUnresponsive is isUnresponsive with the lock.
+func (s *session) seemsUnresponsive() bool {
+	s.lock()
+	defer s.unlock()
+	return s.isUnresponsive()
+}
+
+// isUnresponsive reports whether too few replicas accept connections, or no quorum has answered a poll within recordGracePeriod.
+func (s *session) isUnresponsive() bool {
+	return s.isUnreachable() || s.getPollAge(s.now) >= s.client.recordGracePeriod
+}
+
+func (s *session) newUnresponsiveError() error {
+	return fmt.Errorf("%w: %s did not answer", ErrUnavailable, s.client.Manifest().DescribeLedger(s.ledger))
+}
+
+// monitorLedgers keeps the manifest of an idle client current. It polls one ledger in turn.
 func (c *Client) monitorLedgers() {
-	var checks sync.WaitGroup
-	hasUnreachableLedger := false
-	for _, s := range c.listSessions() {
-		s.requestReports()
-		if s.isReady.Load() {
-			checks.Go(func() { _ = s.waitUntilReady(c.ctx) }) // The next order reports a failure.
+	sessions := c.listSessions()
+	for range sessions {
+		c.monitorCount++
+		if s := sessions[c.monitorCount%len(sessions)]; !s.seemsUnresponsive() {
+			s.requestReports()
+			return
 		}
-		s.lock()
-		hasUnreachableLedger = hasUnreachableLedger || s.isUnreachable()
-		s.unlock()
 	}
-	if hasUnreachableLedger {
-		c.RefreshManifest(c.ctx) // If its replicas have moved, only other ledgers can say so.
+	if len(sessions) > 0 {
+		c.RefreshManifest(c.ctx) // If their replicas have moved, only other ledgers can say so.
 	}
-	checks.Wait()
 }

@@ -43,7 +43,7 @@ func TestOrderIsNotSentWhileLedgerIsDown(t *testing.T) {
 			script.decide = func(proof.ReplicaID, uint64, *api.ResponseBatch) { entryCount.Add(1) }
 			network.setScript(script)
 			ctx := newContext(t, hangTimeout)
-			for ctx.Err() == nil && network.client.getSession(destinationLedger).isReady.Load() {
+			for ctx.Err() == nil && network.client.getSession(destinationLedger).isReady() {
 				time.Sleep(readinessPollInterval)
 			}
 			inputs := []receipt.State{network.newView(receipt.ID{1}, 0, sourceLedger).State, network.newView(receipt.ID{2}, 1, destinationLedger).State}

@@ -33,8 +33,8 @@ type Options struct {
 	Trusted label.Set
 	// AllowTainted accepts tainted and disputed inputs.
 	AllowTainted bool
-	// IsSearchUnverified marks the order and its outcome: Receipt.Unavailable of an input was not
-	// empty, so that input may be a false record.
+	// IsSearchUnverified marks the order and its outcome: Receipt.IsControllerUnverified of an input was
+	// set, so that input may be a false record.
 	IsSearchUnverified bool
 	// FromOwners and ExpectedVersions, unless empty, hold one value for all inputs or
 	// one for each. An input that differs fails the build with ErrPreconditionFailed.

@@ -11,6 +11,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,7 +75,7 @@ func LoadConfig(profileDirectory string) (Config, error) {
 }
 
 // Client talks to all ledgers of one network. It connects to a ledger on first use,
-// and to all ledgers on the first read or RefreshManifest.
+// and to ten others, from which it learns of evidence and manifests.
 type Client struct {
 	keyring     *proof.Keyring
 	identity    atomic.Pointer[clientIdentity]
@@ -84,6 +85,10 @@ type Client struct {
 	limiter     *tracking.Limiter
 	faults      *faultMonitor
 	feedWatcher *following.Watcher
+	// panelOrder is a permutation of all ledger numbers.
+	panelOrder []int
+	// monitorCount counts the calls of monitorLedgers.
+	monitorCount int
 
 	ignoresRetirements bool
 	// Searches and the first fault reports wait for the constants of these names, except in tests whose result must not depend on the machine's load.
@@ -125,7 +130,7 @@ func New(config Config) (*Client, error) {
 		keyring: keyring, profile: identity.Profile{Directory: config.ProfileDirectory}, handleWarning: config.HandleWarning, ignoresRetirements: config.IgnoreRetirements,
 		linger: cmp.Or(config.Linger, DefaultLinger), maxInFlight: int64(cmp.Or(config.MaxInFlight, DefaultMaxInFlight)),
 		limiter: tracking.NewLimiter(cmp.Or(config.MaxQueueDelay, DefaultMaxQueueDelay)), faults: newFaultMonitor(), ctx: ctx, cancel: cancel,
-		activeGracePeriod: activeGracePeriod, recordGracePeriod: recordGracePeriod,
+		activeGracePeriod: activeGracePeriod, recordGracePeriod: recordGracePeriod, panelOrder: rand.Perm(label.MaxLedgers),
 	}
 	c.feedWatcher = following.NewWatcher(ctx, activitySource{c})
 	subject, _ := identity.ParseCertificate(config.Certificate) // The replicas report an invalid certificate.

@@ -103,10 +103,7 @@ func (op *operation) releasePermit(c *Client) {
 func (c *Client) completeAfterRetirementCheck(op *operation) {
 	_ = c.waitForReport(op.Context, op.Destination) // The answers to its queries carry the retirements.
 	// The first ledger to answer may be retired too.
-	select {
-	case <-c.faults.initialized:
-	case <-op.Context.Done():
-	}
+	_ = c.waitForFirstReports(op.Context)
 	c.inFlight.Add(-1)
 	c.completeOperation(op)
 }

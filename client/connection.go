@@ -112,12 +112,12 @@ func (s *session) setStreamError(replica *stream, err error) {
 	}
 	s.fatalError = s.checkNotRetired()
 	replica.err = cmp.Or(s.fatalError, err)
-	s.maybeSendFirstReport()
+	s.faultReports.notifyWaiters()
 	if refusing := s.listFailedReplicas(ErrUnauthenticated); refusing.HasHonestReplica() {
 		s.fatalError = s.streams[refusing.First()].err
 	}
 	if s.isUnreachable() {
-		s.isReady.Store(false)
+		s.readyAt.Store(0)
 	}
 }
 

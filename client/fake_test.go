@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
+	"fmt"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -51,6 +53,8 @@ type fakeScript struct {
 	// decide answers a Submit or a Watch.
 	decide func(replica proof.ReplicaID, tag uint64, response *api.ResponseBatch)
 	read   func(replica proof.ReplicaID, id receipt.ID) *message.ReceiptView
+	// entry answers a read that prefers the registry, unless it returns nil.
+	entry func(replica proof.ReplicaID) *message.ReceiptView
 	// query answers with a body, or with NOT_FOUND for nil.
 	query func(replica proof.ReplicaID, query *api.Query) []byte
 	// register answers a Watch of a registration.
@@ -82,11 +86,18 @@ func newContext(t testing.TB, timeout time.Duration) context.Context {
 	return ctx
 }
 
-func startFakeNetwork(t testing.TB) *fakeNetwork {
+// startFakeNetwork returns a network that may have receipt IDs without a home, so that a search asks all ledgers.
+func startFakeNetwork(t testing.TB) *fakeNetwork { return startFakeLedgers(t, receipt.NetworkID{1}, 3) }
+
+func startFakeLedgers(t testing.TB, id receipt.NetworkID, ledgerCount int) *fakeNetwork {
 	network := &fakeNetwork{owner: NewSigner(identity.GenerateKey()), keys: map[proof.ReplicaID]ed25519.PrivateKey{}}
-	manifest := &proof.Manifest{Network: receipt.NetworkID{1}, Version: 1}
+	manifest := &proof.Manifest{Network: id, Version: 1}
 	listeners := map[proof.ReplicaID]net.Listener{}
-	for ledger, operator := range []string{"Source", "Destination", "Third"} {
+	operators := []string{"Source", "Destination", "Third"}
+	for len(operators) < ledgerCount {
+		operators = append(operators, fmt.Sprint("Operator ", len(operators)))
+	}
+	for ledger, operator := range operators {
 		info := proof.LedgerInfo{Operator: operator, OperatorKey: identity.GetPublicKey(identity.GenerateKey())}
 		for index := range info.Replicas {
 			id := proof.ReplicaID{Ledger: label.LedgerID(ledger), Index: uint8(index)}
@@ -169,7 +180,11 @@ func (s *fakeScript) answerEntries(replica proof.ReplicaID, batch *api.RequestBa
 			if s.read == nil {
 				break
 			}
-			if view := s.read(replica, receipt.ID(id)); view != nil {
+			view := s.read(replica, receipt.ID(id))
+			if read.PrefersRegistry && s.entry != nil {
+				view = cmp.Or(s.entry(replica), view)
+			}
+			if view != nil {
 				result.Views = append(result.Views, view.AppendTo(make([]byte, 0, 128)))
 			}
 		}

@@ -27,15 +27,11 @@ type faultMonitor struct {
 	// accusations maps each ledger in proven to its proof.Accusation.
 	accusations sync.Map
 	start       sync.Once
-	// firstReports gets one element per ledger: whether the client could reach it.
-	firstReports chan bool
-	// initialized is closed once proven covers the first reports. completed waits longer for slow ledgers.
-	initialized, completed chan struct{}
+	// initialized is closed once proven covers the first reports of the panel.
+	initialized chan struct{}
 }
 
-func newFaultMonitor() *faultMonitor {
-	return &faultMonitor{firstReports: make(chan bool, label.MaxLedgers), initialized: make(chan struct{}), completed: make(chan struct{})}
-}
+func newFaultMonitor() *faultMonitor { return &faultMonitor{initialized: make(chan struct{})} }
 
 func (m *faultMonitor) getProvenFaults() label.Set {
 	if proven := m.proven.Load(); proven != nil {
@@ -60,35 +56,26 @@ func (m *faultMonitor) addProvenFault(accused label.LedgerID) {
 	}
 }
 
-// startFaultMonitor connects to all ledgers, once.
+// startFaultMonitor connects to the panel, once.
 func (c *Client) startFaultMonitor() {
-	c.faults.start.Do(func() { go c.waitForFirstReports() })
+	c.faults.start.Do(func() {
+		go func() {
+			c.waitForPanel(c.ctx)
+			close(c.faults.initialized)
+		}()
+	})
 }
 
-func (c *Client) waitForFirstReports() {
-	defer close(c.faults.completed)
-	initialize := sync.OnceFunc(func() { close(c.faults.initialized) })
-	defer initialize()
-	ledgers := label.NewRangeSet(c.keyring.LedgerCount())
-	for ledger := range ledgers.All() {
-		c.getSession(ledger)
+// waitForFirstReports follows startFaultMonitor.
+func (c *Client) waitForFirstReports(ctx context.Context) error {
+	if c.faults.isInitialized() {
+		return nil
 	}
-	timeout, reachedCount := time.After(c.recordGracePeriod), 0
-	for range ledgers.Len() {
-		select {
-		case <-timeout:
-			return
-		case isReached := <-c.faults.firstReports:
-			if !isReached {
-				continue
-			}
-			// Once two ledgers have reported, every controller has a report from a ledger other than
-			// itself, so the wait for the rest can be short.
-			reachedCount++
-			if reachedCount == 2 {
-				time.AfterFunc(c.activeGracePeriod, initialize)
-			}
-		}
+	select {
+	case <-c.faults.initialized:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("%w: the other ledgers have not reported: %w", ErrTaintUnverified, ctx.Err())
 	}
 }
 
@@ -112,11 +99,10 @@ type faultReports struct {
 	reporters   tracking.ReplicaSet
 	isVerifying bool
 	retryAt     time.Duration
-	// verified holds the replicas of which a report has been checked.
-	verified      tracking.ReplicaSet
-	isInitialized bool
-	// checkedAt is when that last happened for each replica.
+	// checkedAt is when a report of each replica was last checked.
 	checkedAt [proof.ReplicaCount]time.Duration
+	// changed, unless nil, is closed when a quorum reports or a connection fails.
+	changed chan struct{}
 	// round is the wait of this ledger's reads for another ledger's report, or nil.
 	round *reportRound
 }
@@ -131,9 +117,7 @@ func (s *session) handleFaultReport(replica *stream, faultyLedgers []byte) {
 	reports.latest[replica.id.Index] = reported
 	reported = reported.Subtract(s.client.faults.getProvenFaults())
 	if reported.IsEmpty() {
-		reports.verified.Add(replica.id.Index)
 		s.recordReports(1 << replica.id.Index)
-		s.maybeSendFirstReport()
 		return
 	}
 	known := reported.Intersect(label.NewRangeSet(s.client.keyring.LedgerCount()))
@@ -142,24 +126,6 @@ func (s *session) handleFaultReport(replica *stream, faultyLedgers []byte) {
 	if !reports.isVerifying {
 		reports.isVerifying = true
 		go s.verifyFaultReports()
-	}
-}
-
-// maybeSendFirstReport tells the monitor once a quorum has reported or cannot report.
-func (s *session) maybeSendFirstReport() {
-	reports := &s.faultReports
-	if reports.isInitialized {
-		return
-	}
-	finished := reports.verified
-	for _, replica := range s.streams {
-		if replica.err != nil {
-			finished.Add(replica.id.Index)
-		}
-	}
-	if hasQuorum := reports.verified.Len() >= proof.QuorumSize; hasQuorum || finished == tracking.AllReplicas {
-		reports.isInitialized = true
-		s.client.faults.firstReports <- hasQuorum
 	}
 }
 
@@ -184,8 +150,10 @@ func (s *session) verifyFaultReports() {
 		if !hasTimedOut {
 			s.recordReports(reporters)
 		}
-		reports.verified |= reporters
-		s.maybeSendFirstReport()
+		if isProven { // The accused may be retired too.
+			s.needsRefresh = true
+			s.maybeRefresh()
+		}
 	}
 	reports.isVerifying = false
 }

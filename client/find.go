@@ -38,9 +38,11 @@ var errReceiptMoved = fmt.Errorf("%w: the receipt moved during the search", ErrU
 type Receipt struct {
 	message.ReceiptView
 	Ledger label.LedgerID
-	// Unavailable holds the ledgers that did not answer the search. Unless it is empty,
-	// the record is unverified: if Ledger is dishonest, one of them may hold the real receipt.
+	// Unavailable holds the ledgers that the call asked, and that did not answer in time.
 	Unavailable label.Set
+	// IsControllerUnverified reports that the record may be a forgery or a stale copy: the issuer that
+	// the ID names has not confirmed it, and one of Unavailable may hold the real receipt, or that ledger is not its issuer.
+	IsControllerUnverified bool
 	// ReclaimedAs holds the receipts by which issuers replaced this one after a retirement. If the
 	// record is live nevertheless, it is a copy that they will never confirm.
 	ReclaimedAs []receipt.ID
@@ -59,29 +61,29 @@ func isLater(view, other *message.ReceiptView) bool {
 	return view.State.Version > other.State.Version || view.State.Version == other.State.Version && view.Status > other.Status
 }
 
-// FindReceipts searches all ledgers and returns each of ids as its controller
-// shows it, or else its last record. An ID has message.StatusUnknown only if
+// FindReceipts returns each of ids as its controller shows it, or else its last record. It asks the issuer that
+// the ID names, the controller and a few other ledgers. It searches all ledgers if that issuer has not registered
+// a live record, or the network was upgraded from an earlier release. An ID has message.StatusUnknown only if
 // every ledger says so. It completes the taint as AddTaint does, and returns the
 // receipts also with ErrTaintUnverified.
 //
 // If the receipt was exported to a ledger that does not answer, a record elsewhere
 // needs its issuer's confirmation. Without that, FindReceipts waits for that ledger.
 func (c *Client) FindReceipts(ctx context.Context, ids ...receipt.ID) ([]Receipt, error) {
-	results, answered, err := c.searchLedgers(ctx, ids)
+	results, err := c.searchLedgers(ctx, ids, c.searchHomesAndPanel)
 	if err == nil {
 		err = c.checkCreations(ctx, results)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return results, c.addTaint(ctx, results, answered)
+	return results, c.AddTaint(ctx, results)
 }
 
-// LocateReceipts is FindReceipts with only the taint that the answering ledgers have
-// reported, for callers such as those that build an order.
+// LocateReceipts is FindReceipts without the other ledgers, and with only the taint that the
+// client knows, for callers such as those that build an order.
 func (c *Client) LocateReceipts(ctx context.Context, ids ...receipt.ID) ([]Receipt, error) {
-	results, _, err := c.searchLedgers(ctx, ids)
-	return results, err
+	return c.searchLedgers(ctx, ids, c.searchHomes)
 }
 
 // LocateReceiptsAt is LocateReceipts without the search, for a caller that knows the ledger. A slot key selects its record, even a forgery.
@@ -94,21 +96,50 @@ func (c *Client) LocateReceiptsAt(ctx context.Context, ledger label.LedgerID, id
 	}
 	found := make([]Receipt, len(views))
 	for index, view := range views {
-		found[index] = Receipt{ReceiptView: view, Ledger: ledger}
+		found[index] = Receipt{ReceiptView: view, Ledger: ledger, IsControllerUnverified: c.isForeignToHome(&view)}
 	}
 	return found, err
 }
 
-func (c *Client) searchLedgers(ctx context.Context, ids []receipt.ID) (results []Receipt, answered label.Set, err error) {
+// searchLedgers searches all ledgers for those of ids for which searchHomes has no result.
+func (c *Client) searchLedgers(ctx context.Context, ids []receipt.ID, searchHomes func(context.Context, []receipt.ID) []*Receipt) ([]Receipt, error) {
+	if !c.Network().HasOnlyHomeIDs() {
+		return c.searchAllLedgers(ctx, ids) // An earlier ID can name a ledger that has forged it.
+	}
+	results := make([]Receipt, len(ids))
+	var missingIDs []receipt.ID
+	var missingIndexes []int
+	for index, found := range searchHomes(ctx, ids) {
+		if found == nil {
+			missingIDs, missingIndexes = append(missingIDs, ids[index]), append(missingIndexes, index)
+			continue
+		}
+		found.addMissingShares(found.State.Backing, c.keyring.RetiredLedgers(), label.Set{})
+		results[index] = *found
+	}
+	if len(missingIDs) == 0 {
+		return results, nil
+	}
+	searched, err := c.searchAllLedgers(ctx, missingIDs)
+	if err != nil {
+		return nil, err
+	}
+	for index := range searched {
+		results[missingIndexes[index]] = searched[index]
+	}
+	return results, nil
+}
+
+func (c *Client) searchAllLedgers(ctx context.Context, ids []receipt.ID) ([]Receipt, error) {
 	records, answered, err := c.readCurrentLedgers(ctx, ids)
 	if err != nil {
-		return nil, answered, err
+		return nil, err
 	}
-	results, err = c.selectVerifiedRecords(ctx, ids, records, answered)
+	results, err := c.selectVerifiedRecords(ctx, ids, records, answered)
 	if err != nil {
-		return nil, answered, err
+		return nil, err
 	}
-	return results, answered, c.addReclaims(ctx, results, answered)
+	return results, c.addReclaims(ctx, results, answered)
 }
 
 // selectVerifiedRecords calls selectVerifiedRecord for each of ids and its list of records.
@@ -125,6 +156,7 @@ func (c *Client) selectVerifiedRecords(ctx context.Context, ids []receipt.ID, re
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	c.markUnverified(ctx, results)
 	return results, nil
 }
 
@@ -216,7 +248,9 @@ func (c *Client) readAllLedgers(ctx context.Context, ids []receipt.ID, awaited l
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	searched := c.keyring.RemainingLedgers()
-	responses := callLedgers(searched, func(ledger label.LedgerID) ([][]Receipt, error) { return c.readAllSlots(ctx, ledger, ids...) })
+	responses := callLedgers(searched, func(ledger label.LedgerID) ([][]Receipt, error) {
+		return c.readAllSlots(&readCall{ctx: ctx, addsTaint: true}, ledger, ids...)
+	})
 	records = make([][]Receipt, len(ids))
 	var gracePeriod <-chan time.Time
 	for range cap(responses) {
@@ -252,7 +286,7 @@ func (c *Client) readAllLedgers(ctx context.Context, ids []receipt.ID, awaited l
 // One that is only slow or far away may hold the real receipt, of which a faster ledger has a copy.
 func (c *Client) selectGracePeriod(answered label.Set) time.Duration {
 	for ledger := range c.keyring.RemainingLedgers().Subtract(answered).All() {
-		if !c.getSession(ledger).seemsDown() {
+		if !c.getSession(ledger).seemsUnresponsive() {
 			return c.recordGracePeriod
 		}
 	}
@@ -277,7 +311,7 @@ func (c *Client) selectCopy(ctx context.Context, copies []Receipt, reachable lab
 			return Receipt{}, errReceiptMoved
 		}
 	}
-	_ = c.addTaint(ctx, copies, reachable) // Copies that no taint distinguishes cause ErrDuplicateReceipt.
+	_ = c.AddTaint(ctx, copies) // Copies that no taint distinguishes cause ErrDuplicateReceipt.
 	for _, clean := range copies {
 		if clean.TaintedBy.IsEmpty() && clean.Label.DisputedBy.IsEmpty() && !slices.ContainsFunc(copies, func(other Receipt) bool {
 			return !clean.hasSameSlot(other) && !c.supersedesCopy(ctx, &clean, &other, reachable)
@@ -292,7 +326,7 @@ func (c *Client) selectCopy(ctx context.Context, copies []Receipt, reachable lab
 // OUTGOING receipt stays at its source if the destination is not reachable.
 func (c *Client) followReceipt(ctx context.Context, found Receipt, forged []Receipt, reachable label.Set) (Receipt, error) {
 	for found.Status == message.StatusMoved || found.Status == message.StatusOutgoing && reachable.Contains(found.MovedTo) {
-		records, err := c.readAllSlots(ctx, found.MovedTo, found.State.ID)
+		records, err := c.readAllSlots(&readCall{ctx: ctx, addsTaint: true}, found.MovedTo, found.State.ID)
 		if errors.Is(err, ErrLedgerRetired) {
 			break
 		}

@@ -17,7 +17,7 @@ func (c *Client) checkCreations(ctx context.Context, results []Receipt) error {
 	ctx, cancel := context.WithTimeout(ctx, recordGracePeriod)
 	defer cancel()
 	for index := 0; index < len(results) && ctx.Err() == nil; index++ {
-		if record := &results[index]; !record.Unavailable.IsEmpty() && record.Slot == receipt.NoSlot && record.Status != message.StatusUnknown && c.hasFalseCreation(ctx, record) {
+		if record := &results[index]; record.IsControllerUnverified && !record.Unavailable.IsEmpty() && record.Slot == receipt.NoSlot && record.Status != message.StatusUnknown && c.hasFalseCreation(ctx, record) {
 			return fmt.Errorf("%w: ledger %d falsely claims to have created receipt %v, and ledgers %v did not answer",
 				ErrUnavailable, record.Ledger, record.State.ID, record.Unavailable)
 		}
@@ -50,11 +50,12 @@ func (c *Client) hasFalseCreation(ctx context.Context, record *Receipt) bool {
 // createsID reports whether request, whose ID is requestID, creates the receipt id at ledger.
 func createsID(request *message.Request, requestID receipt.OrderID, ledger label.LedgerID, id receipt.ID) bool {
 	if request.Kind == message.RequestIssue {
-		return request.Ledger == ledger && slices.ContainsFunc(request.ComputeIssuedStates(requestID), func(state receipt.State) bool { return state.ID == id })
+		states := append(request.ComputeIssuedStates(requestID), request.ComputeEarlierIssuedStates(requestID)...)
+		return request.Ledger == ledger && slices.ContainsFunc(states, func(state receipt.State) bool { return state.ID == id })
 	}
 	for itemIndex := range request.Order.Items {
 		for index := range request.Order.Items[itemIndex].OutputCount() {
-			if receipt.DeriveID(requestID, receipt.Position{Item: itemIndex, Index: index}) == id {
+			if request.Order.Items[itemIndex].DeriveOutputID(requestID, &request.Order.Header, receipt.Position{Item: itemIndex, Index: index}) == id {
 				return request.Order.Header.Destination == ledger
 			}
 		}

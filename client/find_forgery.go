@@ -33,10 +33,11 @@ func (c *Client) readSlots(ctx context.Context, ledger label.LedgerID, view mess
 	return records, err
 }
 
-// readAllSlots returns all records that ledger has under each of ids.
-func (c *Client) readAllSlots(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([][]Receipt, error) {
+// readAllSlots returns all records that ledger has under each of ids. call has the context and the options.
+func (c *Client) readAllSlots(call *readCall, ledger label.LedgerID, ids ...receipt.ID) ([][]Receipt, error) {
 	// Most ledgers of a search have no record, and a view for each would dominate its memory.
-	call := &readCall{ctx: ctx, addsTaint: true, knownIndexes: []int{}}
+	ctx := call.ctx
+	call.knownIndexes = []int{}
 	views, err := c.readViews(ledger, ids, call)
 	records := make([][]Receipt, len(ids))
 	for index := 0; err == nil && index < len(views); index++ {
@@ -167,7 +168,7 @@ func (c *Client) readProvenance(ctx context.Context, records []Receipt, answered
 	responses := callLedgers(holders, func(ledger label.LedgerID) (ledgerHistory, error) {
 		return c.readHistory(ctx, ledger, []receipt.ID{id})
 	})
-	_ = c.waitForTaint(ctx, holders) // An unknown fault can only leave a forgery among the credible records.
+	_, _ = c.waitForTaint(ctx, holders, label.Set{}) // An unknown fault can only leave a forgery among the credible records.
 	p := &provenance{
 		isSpent: map[listing.HeldVersion]bool{}, faulty: c.faults.getProvenFaults(),
 		unavailable: c.keyring.RemainingLedgers().Subtract(answered), pruned: c.keyring.RetiredLedgers(),

@@ -100,15 +100,7 @@ func (c *Client) ListHoldingsPart(ctx context.Context, owner Owner, ledgers labe
 	if err := c.selectFatalError(owner, failures, part.Cursor.Unavailable == ledgers); err != nil {
 		return HoldingsPart{}, err
 	}
-	var controllers label.Set
-	for _, view := range part.Values {
-		controllers.Add(view.State.Controller)
-	}
-	err := c.waitForTaint(ctx, controllers)
-	unreported := c.listUnreportedLedgers()
-	for _, view := range part.Values {
-		c.faults.completeView(view, unreported, err)
-	}
+	_, err := c.verifyViews(ctx, part.Values)
 	return HoldingsPart{part.Values, part.Cursor, part.Next}, err
 }
 

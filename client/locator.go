@@ -68,6 +68,9 @@ func (l *Locator) LocateReceipts(ctx context.Context, ids ...receipt.ID) ([]Rece
 	if found != nil {
 		return found, nil
 	}
+	if l.client.Network().HasOnlyHomeIDs() {
+		return l.client.LocateReceipts(ctx, ids...) // Its reads are batched with those of other calls.
+	}
 	searchCount := l.searchCount.Add(1)
 	defer l.searchCount.Add(-1)
 	if searchCount <= maxSeparateSearches {
@@ -91,14 +94,12 @@ func (l *Locator) readRemembered(ctx context.Context, ids []receipt.ID) []Receip
 		}
 		locations[index] = remembered
 	}
-	// The receipt may have left a ledger that is down now.
-	ctx, cancel := context.WithTimeout(ctx, recordGracePeriod)
-	defer cancel()
 	found := make([]Receipt, len(ids))
 	var reads sync.WaitGroup
 	reads.Add(len(ids))
 	for index, remembered := range locations {
-		l.client.startRead(remembered.controller, ids[index:index+1], &readCall{ctx: ctx, addsTaint: true, doneOne: func(view message.ReceiptView, err error) {
+		// The receipt may have left a ledger that is down now.
+		l.client.startRead(remembered.controller, ids[index:index+1], &readCall{ctx: ctx, addsTaint: true, endsOnOutage: true, doneOne: func(view message.ReceiptView, err error) {
 			if err == nil {
 				found[index] = Receipt{ReceiptView: view, Ledger: remembered.controller}
 			}
@@ -145,7 +146,7 @@ func (l *Locator) runNextRound() {
 	defer cancel()
 	round.records = make([][]Receipt, len(round.ids))
 	responses := callAllLedgers(l.client, func(ledger label.LedgerID) ([][]Receipt, error) {
-		return l.client.readAllSlots(ctx, ledger, round.ids...)
+		return l.client.readAllSlots(&readCall{ctx: ctx, addsTaint: true}, ledger, round.ids...)
 	})
 	var gracePeriod <-chan time.Time
 	for range cap(responses) {

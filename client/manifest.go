@@ -12,12 +12,8 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-const (
-	// manifestTimeout bounds RefreshManifest.
-	manifestTimeout = 5 * time.Second
-	// manifestGracePeriod is how long it waits for the other ledgers once one has answered.
-	manifestGracePeriod = 300 * time.Millisecond
-)
+// manifestTimeout bounds RefreshManifest.
+const manifestTimeout = 5 * time.Second
 
 type maxManifestAgeKey struct{}
 
@@ -27,7 +23,7 @@ func WithMaxManifestAge(ctx context.Context, maxAge time.Duration) context.Conte
 	return context.WithValue(ctx, maxManifestAgeKey{}, maxAge)
 }
 
-// RefreshManifest asks a quorum of every ledger for a newer manifest, verifies it, and
+// RefreshManifest asks a quorum of up to ten ledgers for a newer manifest, verifies it, and
 // saves it in Config.ProfileDirectory. It returns the latest one known. It skips ledgers
 // that do not answer, and uses at most half of the time that ctx has left.
 func (c *Client) RefreshManifest(ctx context.Context) *proof.Manifest {
@@ -41,12 +37,16 @@ func (c *Client) RefreshManifest(ctx context.Context) *proof.Manifest {
 	defer cancelHalf()
 	ctx, cancel := context.WithTimeout(ctx, manifestTimeout)
 	defer cancel()
-	responses := callAllLedgers(c, func(ledger label.LedgerID) (bool, error) { return c.getSession(ledger).fetchKeys(ctx), nil })
-	var gracePeriod *time.Timer
-	for range cap(responses) {
-		response := <-responses
-		if response.value && gracePeriod == nil {
-			gracePeriod = time.AfterFunc(manifestGracePeriod, cancel)
+	fetchKeys := func(ctx context.Context, ledger label.LedgerID) (struct{}, error) {
+		if !c.getSession(ledger).fetchKeys(ctx) {
+			return struct{}{}, ErrUnavailable
+		}
+		return struct{}{}, nil
+	}
+	answers, unavailable := callPanel(ctx, c, 1, fetchKeys)
+	if len(answers) == 0 {
+		responses := callLedgers(c.keyring.RemainingLedgers().Subtract(unavailable), func(ledger label.LedgerID) (struct{}, error) { return fetchKeys(ctx, ledger) })
+		for index := 0; index < cap(responses) && (<-responses).err != nil; index++ {
 		}
 	}
 	return c.Manifest()

@@ -134,7 +134,7 @@ func (op *operation) checkOutputsOfItems(outputs []message.ReceiptView) error {
 	for itemIndex := range op.items {
 		item := &op.items[itemIndex]
 		for index := range item.OutputCount() {
-			id, owner := receipt.DeriveID(op.ID, receipt.Position{Item: itemIndex, Index: index}), item.Owner
+			id, owner := item.DeriveOutputID(op.ID, &receipt.OrderHeader{Issuers: op.headerIssuers}, receipt.Position{Item: itemIndex, Index: index}), item.Owner
 			switch item.Type {
 			case receipt.Transfer:
 				id = item.Inputs[0].ID

@@ -168,7 +168,7 @@ func (c *Client) pollDecision(ctx context.Context, ledger label.LedgerID, id rec
 }
 
 // VerifyInputs is for a result of GetOutcome, which cannot know how the order's inputs were found. It searches
-// them again, and sets IsSearchUnverified unless every ledger answers and none has a record that contradicts the order.
+// them again, and sets IsSearchUnverified if a record is unverified or contradicts the order.
 func (c *Client) VerifyInputs(ctx context.Context, outcome *Outcome) {
 	inputs := outcome.Event().Inputs
 	if outcome.Status != Saved || len(inputs) == 0 {
@@ -183,7 +183,7 @@ func (c *Client) VerifyInputs(ctx context.Context, outcome *Outcome) {
 	found, err := c.LocateReceipts(ctx, ids...)
 	outcome.IsSearchUnverified = err != nil
 	for index, record := range found {
-		if !record.Unavailable.IsEmpty() || contradictsOrder(&record.ReceiptView, &inputs[index], outcome.Receipts) {
+		if record.IsControllerUnverified || contradictsOrder(&record.ReceiptView, &inputs[index], outcome.Receipts) {
 			outcome.IsSearchUnverified = true
 		}
 	}

@@ -32,6 +32,8 @@ const (
 	// One mismatch is usually a race with a commit. After maxMismatches, all four
 	// replicas are asked.
 	maxMismatches = 2
+	// A block cannot read the registry, so such a read fails after maxRegistryRounds.
+	maxRegistryRounds = 4 * maxMismatches
 	// A call with bulkReadCount IDs is a batch by itself, and does not linger.
 	bulkReadCount = 64
 )
@@ -45,6 +47,10 @@ type readCall struct {
 	ledger         label.LedgerID
 	// addsTaint adds the proven faults, and verifiesTaint also requires another ledger's report.
 	addsTaint, verifiesTaint bool
+	// prefersRegistry is that of api.Read.
+	prefersRegistry bool
+	// endsOnOutage fails the call once its ledger is unresponsive.
+	endsOnOutage bool
 	// ambiguousIndexes are those of the views that the ledger selected from several records of an ID.
 	ambiguousIndexes []int
 	// knownIndexes, unless nil, makes views omit the IDs without a record. It has each view's index among the IDs.
@@ -134,10 +140,9 @@ type readBatch struct {
 // If ledger has a receipt and a forgery under one ID, Read asks the other ledgers
 // which is real. It returns ErrDuplicateReceipt if they cannot tell.
 //
-// TaintedBy also has each ledger of the label against which any reachable ledger
-// has valid evidence, so the first read of a Client waits for the other ledgers.
-// If none of them answers, Read returns the views together with ErrTaintUnverified.
-// If any does not, the live views have IsTaintUnverified.
+// TaintedBy also has each ledger of the label against which another ledger has valid evidence, so the
+// first read of a Client waits for some of them. If none answers, Read returns the views together with
+// ErrTaintUnverified. A live view has IsTaintUnverified if a ledger of its label does not answer.
 func (c *Client) Read(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error) {
 	return c.readViews(ledger, ids, &readCall{ctx: ctx, addsTaint: true, verifiesTaint: true})
 }
@@ -228,6 +233,18 @@ func (s *session) sendQueuedReads() {
 	} else {
 		s.queuedReads = make([]readEntry, 0, min(len(queued)*5/4, message.MaxReceiptIDs))
 	}
+	var registryEntries []readEntry
+	queued = slices.DeleteFunc(queued, func(entry readEntry) bool {
+		if entry.call.prefersRegistry {
+			registryEntries = append(registryEntries, entry)
+		}
+		return entry.call.prefersRegistry
+	})
+	s.sendReadBatches(queued, false)
+	s.sendReadBatches(registryEntries, true)
+}
+
+func (s *session) sendReadBatches(queued []readEntry, prefersRegistry bool) {
 	// If the replicas disagree, the batch becomes one Read request in a block, so it must stay
 	// within MaxReceiptIDs.
 	for entries := range slices.Chunk(queued, message.MaxReceiptIDs) {
@@ -241,7 +258,7 @@ func (s *session) sendQueuedReads() {
 			batch.backoffCount = max(batch.backoffCount, entry.backoffCount)
 		}
 		batch.isProbe = !batch.needsSpare && s.machine.TakeReadProbe()
-		batch.request = &api.Read{Tag: s.allocateTag(), ReceiptIds: ids}
+		batch.request = &api.Read{Tag: s.allocateTag(), ReceiptIds: ids, PrefersRegistry: prefersRegistry}
 		s.readBatches[batch.request.Tag] = batch
 		s.scheduleTick()
 		s.advanceReadBatch(batch)
@@ -267,6 +284,8 @@ func (s *session) failCanceledReads(entries []readEntry, lastError error) (isCom
 			s.failRead(entry.call, s.fatalError)
 		case entry.call.ctx.Err() != nil:
 			s.failRead(entry.call, s.client.newTimeoutError(entry.call.ctx, s.ledger, s.explainDelay(lastError)))
+		case entry.call.endsOnOutage && s.isUnresponsive():
+			s.failRead(entry.call, s.newUnresponsiveError())
 		default:
 			isComplete = false
 		}
@@ -396,7 +415,8 @@ func (s *session) resolveRead(entry *readEntry) {
 		s.failRead(call, fmt.Errorf("%w: ledger %d answered with receipt %v, expected %v", ErrDishonestLedger, s.ledger, view.State.ID, entry.id))
 		return
 	}
-	if err := checkView(s.ledger, view); err != nil {
+	isRegistryEntry := call.prefersRegistry && len(view.Label.Entries) == 0
+	if err := checkView(s.ledger, view); err != nil && !isRegistryEntry {
 		s.failRead(call, err)
 		return
 	}
@@ -434,7 +454,9 @@ func (s *session) endReadBatch(batch *readBatch) {
 		case entry.isResolved():
 		case batch.invalid.HasHonestReplica():
 			s.failRead(entry.call, batch.lastError)
-		case s.now-entry.startedAt > s.machine.Pacer.GetQuorumReadTimeout() && batch.answered != 0:
+		case batch.request.PrefersRegistry && batch.answered.Len() >= proof.QuorumSize && entry.roundCount >= maxRegistryRounds:
+			s.failRead(entry.call, fmt.Errorf("%w: the replicas of ledger %d disagree on the registration of receipt %v", ErrUnavailable, s.ledger, entry.id))
+		case s.now-entry.startedAt > s.machine.Pacer.GetQuorumReadTimeout() && batch.answered != 0 && !batch.request.PrefersRegistry:
 			overdue = append(overdue, entry)
 		default:
 			entry.roundCount++

@@ -24,13 +24,26 @@ func (s *session) newRefreshQuery() *api.Query {
 }
 
 func (s *session) maybeRefresh() {
-	if !s.needsRefresh || s.now-s.refreshedAt < refreshInterval {
-		return
+	if s.needsRefresh && s.now-s.refreshedAt >= refreshInterval {
+		s.refreshKeys()
 	}
+}
+
+func (s *session) refreshKeys() {
 	s.needsRefresh, s.refreshedAt = false, s.now
 	query := s.newRefreshQuery()
 	for _, replica := range s.streams {
+		replica.refreshedAt = s.now
 		s.queueEntry(replica, query, 0)
+	}
+}
+
+// maybeAppendRefresh adds the keys query to a batch that is sent anyway, so that a report
+// of replica comes with the manifest and the retirements that it had within reportLifetime.
+func (s *session) maybeAppendRefresh(replica *stream) {
+	if s.now-replica.refreshedAt >= reportLifetime {
+		replica.refreshedAt = s.now
+		replica.queued.AppendEntry(s.newRefreshQuery())
 	}
 }
 

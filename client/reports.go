@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -19,8 +20,10 @@ const (
 	// reportTimeout is how long the reads of one controller wait for a new report.
 	reportTimeout      = 3 * time.Second
 	reportPollInterval = 5 * time.Millisecond
-	// maxReportAge is the age of a ledger's last report at which it has missed a poll.
-	maxReportAge = monitorInterval + recordGracePeriod
+	// maxReportAge leaves a ledger recordGracePeriod to renew a report that has reached reportLifetime.
+	maxReportAge = reportLifetime + recordGracePeriod
+	// busyPollDelay is how long a session has open calls before it polls, to tell a slow call from an outage.
+	busyPollDelay = time.Second
 )
 
 // reportRound is one wait for a report, which all reads of a controller share.
@@ -41,49 +44,122 @@ func (s *session) recordReports(replicas tracking.ReplicaSet) {
 	}
 	times := s.faultReports.checkedAt
 	slices.Sort(times[:])
-	s.reportedAt.Store(int64(times[proof.ReplicaCount-proof.QuorumSize]))
+	reportedAt := times[proof.ReplicaCount-proof.QuorumSize]
+	if s.reportedAt.Swap(int64(reportedAt)) == int64(reportedAt) {
+		return
+	}
+	if polledAt := s.polledAt.Load(); polledAt != 0 && int64(reportedAt) >= polledAt {
+		s.polledAt.Store(0)
+	}
+	if s.isLate.Load() {
+		s.isLate.Store(false)
+	}
+	s.faultReports.notifyWaiters()
 }
 
-// requestReports makes each replica respond. It takes the lock.
+func (r *faultReports) notifyWaiters() {
+	if r.changed != nil {
+		close(r.changed)
+		r.changed = nil
+	}
+}
+
+// getReportAge needs no lock.
+func (s *session) getReportAge(now time.Duration) time.Duration {
+	return now - time.Duration(s.reportedAt.Load())
+}
+
+// getPollAge returns how long no quorum has answered a poll, or 0. It needs no lock.
+func (s *session) getPollAge(now time.Duration) time.Duration {
+	if polledAt := s.polledAt.Load(); polledAt != 0 {
+		return now - time.Duration(polledAt)
+	}
+	return 0
+}
+
+// requestReports is pollReplicas with the lock.
 func (s *session) requestReports() {
 	s.lock()
 	defer s.unlock()
-	s.needsRefresh = true
-	s.maybeRefresh()
+	s.pollReplicas()
+}
+
+// pollReplicas makes each replica respond. It repeats an unanswered poll only after reportLifetime.
+func (s *session) pollReplicas() {
+	if s.polledAt.CompareAndSwap(0, int64(s.now)) || s.now-s.refreshedAt > reportLifetime {
+		s.refreshKeys()
+	}
 }
 
 // hasRecentReport reports whether a quorum of a ledger other than controller has
-// reported within reportLifetime. It renews a report that is about to expire.
+// reported within reportLifetime. It renews a report that has expired or is about to.
 func (c *Client) hasRecentReport(controller label.LedgerID) bool {
-	now, ledgerCount := time.Since(clockOrigin), c.keyring.LedgerCount()
-	var expiring *session
-	expiringAge := reportLifetime
-	for ledger := range ledgerCount {
+	now, youngestAge := time.Since(clockOrigin), time.Duration(math.MaxInt64)
+	var renewable *session
+	for ledger := range c.keyring.LedgerCount() {
 		s := c.sessions[ledger].Load()
 		if s == nil || s.ledger == controller {
 			continue
 		}
-		if age := now - time.Duration(s.reportedAt.Load()); age < reportLifetime/2 {
+		age := s.getReportAge(now)
+		if age < reportLifetime/2 {
 			return true
-		} else if age < expiringAge {
-			expiring, expiringAge = s, age
+		}
+		youngestAge = min(youngestAge, age)
+		if s.getPollAge(now) < activeGracePeriod && (renewable == nil || age < renewable.getReportAge(now)) {
+			renewable = s
 		}
 	}
-	if expiring != nil {
-		expiring.requestReports()
+	if renewable != nil {
+		renewable.requestReports()
 	}
-	return expiring != nil || c.keyring.RemainingLedgers().Len() == 1
+	return youngestAge < reportLifetime || c.keyring.RemainingLedgers().Len() == 1
 }
 
-// listUnreportedLedgers returns the remaining ledgers of which no quorum has answered the last poll of monitorLedgers.
-func (c *Client) listUnreportedLedgers() (unreported label.Set) {
+// listUnreportedLedgers returns those of ledgers that are trusted and have no report within maxReportAge, and
+// whether one of them may still answer in time. It renews the reports that have reached reportLifetime.
+func (c *Client) listUnreportedLedgers(ledgers label.Set) (unreported label.Set, isPending bool) {
+	if ledgers.IsEmpty() {
+		return unreported, false
+	}
 	now := time.Since(clockOrigin)
-	for ledger := range c.keyring.RemainingLedgers().All() {
-		if now-time.Duration(c.getSession(ledger).reportedAt.Load()) > maxReportAge {
+	for ledger := range ledgers.Intersect(c.listTrustedLedgers()).All() {
+		s := c.getSession(ledger)
+		age := s.getReportAge(now)
+		if age > reportLifetime {
+			s.requestReports()
+		}
+		if age > maxReportAge {
 			unreported.Add(ledger)
+			isPending = isPending || s.getPollAge(now) <= c.recordGracePeriod
 		}
 	}
-	return unreported
+	return unreported, isPending
+}
+
+// waitForReports returns nil once a quorum has reported within maxAge, and an error
+// once the ledger is unresponsive. It takes the lock.
+func (s *session) waitForReports(ctx context.Context, maxAge time.Duration) error {
+	s.lock()
+	defer s.unlock()
+	for s.getReportAge(s.now) > maxAge {
+		s.pollReplicas()
+		if s.isUnresponsive() || s.fatalError != nil || ctx.Err() != nil {
+			return s.newUnresponsiveError()
+		}
+		if s.faultReports.changed == nil {
+			s.faultReports.changed = make(chan struct{})
+		}
+		changed, timeout := s.faultReports.changed, s.client.recordGracePeriod-s.getPollAge(s.now)
+		s.unlock()
+		select {
+		case <-changed:
+		case <-time.After(timeout):
+		case <-ctx.Done():
+		}
+		s.lock()
+	}
+	return nil
 }
 
 // waitForReport returns ErrTaintUnverified unless a ledger other than controller reports in time.
@@ -124,11 +200,17 @@ func (s *session) joinReportRound() *reportRound {
 	return s.faultReports.round
 }
 
-// runReportRound asks all other ledgers until one reports. It takes the lock.
+// runReportRound asks further ledgers until one reports: first the panel, and then all. It takes the lock.
 func (s *session) runReportRound(round *reportRound) {
 	c := s.client
-	for deadline := time.Now().Add(reportTimeout); !round.isAnswered && time.Now().Before(deadline) && c.ctx.Err() == nil; {
-		for ledger := range label.NewRangeSet(c.keyring.LedgerCount()).Subtract(label.NewSet(s.ledger)).All() {
+	for start := time.Now(); !round.isAnswered && time.Since(start) < reportTimeout && c.ctx.Err() == nil; {
+		var asked label.Set
+		if elapsed := time.Since(start); elapsed > recordGracePeriod {
+			asked = c.keyring.RemainingLedgers()
+		} else if elapsed > activeGracePeriod {
+			asked = c.listPanel()
+		}
+		for ledger := range asked.Subtract(label.NewSet(s.ledger)).All() {
 			c.getSession(ledger).requestReports()
 		}
 		time.Sleep(reportPollInterval)
@@ -144,16 +226,9 @@ func (s *session) runReportRound(round *reportRound) {
 	}
 }
 
-// renewAllReports calls renewReports for each ledger.
-func (c *Client) renewAllReports(ctx context.Context, suspects label.Set) <-chan ledgerResponse[struct{}] {
-	return callAllLedgers(c, func(ledger label.LedgerID) (struct{}, error) {
-		return struct{}{}, c.getSession(ledger).renewReports(ctx, suspects)
-	})
-}
-
 // renewReports returns once the proven faults cover what a quorum of the replicas
-// reports about suspects after this call. It takes the lock.
-func (s *session) renewReports(ctx context.Context, suspects label.Set) error {
+// reports after this call. It takes the lock.
+func (s *session) renewReports(ctx context.Context) error {
 	// The query only causes responses, each of which passes through handleFaultReport.
 	var answered tracking.ReplicaSet
 	err := s.client.collectAnswers(ctx, s.ledger, auditquery.QueryFaults, nil, proof.QuorumSize, nextReplicaDelay, func(replicaIndex uint8, _ []byte) error {
@@ -171,7 +246,7 @@ func (s *session) renewReports(ctx context.Context, suspects label.Set) error {
 		reported = reported.Union(accused)
 	}
 	s.unlock()
-	if !s.client.verifyAccusations(ctx, s.ledger, reported.Intersect(suspects)) && ctx.Err() != nil {
+	if !s.client.verifyAccusations(ctx, s.ledger, reported.Intersect(label.NewRangeSet(s.client.keyring.LedgerCount()))) && ctx.Err() != nil {
 		return s.client.newTimeoutError(ctx, s.ledger, nil)
 	}
 	return err

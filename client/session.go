@@ -45,7 +45,10 @@ type session struct {
 	headerCache         [headerCacheSize]atomic.Pointer[proof.CertifiedHeader]
 	certifiedHeight     atomic.Uint64
 	reportedAt          atomic.Int64 // the time since which a quorum has sent a fault report
-	isReady             atomic.Bool  // the last readinessCheck passed, and no quorum was lost since
+	polledAt            atomic.Int64 // the time of the oldest poll that no quorum has answered, or 0
+	isLate              atomic.Bool  // a callPanel has ended without this ledger since its last report
+	readyAt             atomic.Int64 // when the last readinessCheck passed, or 0 if it failed or a quorum was lost since
+	readinessCheckedAt  atomic.Int64 // when isReady last started a check
 	callCount           atomic.Int64 // the calls between beginCall and endCall
 	readinessCheck      singleflight.Group
 	hasCheckedReadiness atomic.Bool
@@ -79,6 +82,7 @@ type session struct {
 	unflushedCount int
 	scannedAt      time.Duration
 	createdAt      time.Duration
+	busySince      time.Duration // 0 while no call is open
 }
 
 func newSession(client *Client, ledger label.LedgerID) *session {
@@ -86,9 +90,11 @@ func newSession(client *Client, ledger label.LedgerID) *session {
 		client: client, ledger: ledger, readBatches: map[uint64]*readBatch{}, queries: map[uint64]*queryCall{},
 		feedSlots: semaphore.NewWeighted(maxLedgerFeedReads), createdAt: time.Since(clockOrigin),
 	}
+	s.polledAt.Store(int64(s.createdAt)) // Each stream starts with the keys query.
+	s.refreshedAt = s.createdAt
 	s.archiveSlots.freeCount, s.registrySlots.freeCount = maxConcurrentSelections, maxRegistryQueries
 	for index := range s.streams {
-		s.streams[index] = &stream{id: proof.ReplicaID{Ledger: ledger, Index: uint8(index)}, flushed: make(chan struct{}, 1)}
+		s.streams[index] = &stream{id: proof.ReplicaID{Ledger: ledger, Index: uint8(index)}, flushed: make(chan struct{}, 1), refreshedAt: s.createdAt}
 	}
 	s.machine = tracking.NewMachine(trackingHost{s}, ledger, client.linger, rand.Uint64())
 	return s
@@ -190,6 +196,7 @@ func (s *session) flush() {
 	s.machine.Pacer.ExpireEstimates(s.now)
 	for _, replica := range s.streams {
 		if len(replica.queued) > 0 {
+			s.maybeAppendRefresh(replica)
 			select {
 			case replica.flushed <- struct{}{}:
 			default:
@@ -201,7 +208,7 @@ func (s *session) flush() {
 // scheduleTick keeps the timeout checks running. An idle session has no timer.
 func (s *session) scheduleTick() {
 	if !s.tickScheduled {
-		s.tickScheduled = true
+		s.tickScheduled, s.busySince = true, cmp.Or(s.busySince, s.now)
 		time.AfterFunc(s.alignDelay(s.machine.Pacer.GetTickInterval()), s.handleTick)
 	}
 }
@@ -230,9 +237,14 @@ func (s *session) handleTick() {
 		s.advanceQuery(call)
 	}
 	s.maybeRefresh()
+	if s.now-s.busySince > busyPollDelay && s.getReportAge(s.now) > reportLifetime {
+		s.pollReplicas()
+	}
 	s.tickScheduled = false
 	if s.machine.Len()+len(s.readBatches)+s.countQueuedReads()+len(s.queries) > 0 {
 		s.scheduleTick()
+	} else {
+		s.busySince = 0
 	}
 }
 

@@ -55,6 +55,8 @@ type stream struct {
 	err     error
 	queued  api.EncodedRequests
 	flushed chan struct{} // signals that queued is due
+	// refreshedAt is when the keys query was last queued.
+	refreshedAt time.Duration
 	// receivedBytes counts all connections to the replica. It needs no lock.
 	receivedBytes atomic.Uint64
 }

@@ -96,7 +96,8 @@ func (c *Client) addTrackersIfReady(op *operation, sources, unchecked label.Set,
 
 func (c *Client) addTrackers(op *operation, sources label.Set) {
 	if op.isOrder && !c.ignoresRetirements {
-		c.startFaultMonitor() // It finds the issuers to skip, and completeAfterRetirementCheck waits for it.
+		c.startFaultMonitor()             // It finds the issuers to skip, and completeAfterRetirementCheck waits for it.
+		c.hasRecentReport(op.Destination) // It renews the report that the outcome will need.
 	}
 	ledgers := sources.Subtract(c.keyring.RetiredLedgers())
 	ledgers.Add(op.Destination)

@@ -13,93 +13,87 @@ import (
 // A faulty controller can omit its own taint from a read, so the client completes it.
 // Every response of a replica reports the ledgers that it knows to be faulty. The client
 // fetches and verifies the evidence, keeps the proven faults in its faultMonitor, and adds
-// them to each view. Calls differ only in how recent the reports must be: a read takes
-// those within reportLifetime, and AddTaint renews them all.
+// them to each view.
 //
-// Any ledger can be the only one with some evidence, so each missing report sets IsTaintUnverified
-// of a view. That is no error, because one silent ledger must not fail the reads of all others.
+// A view has IsTaintUnverified unless the other ledgers of its label, and at least one ledger other than its
+// controller, have a recent report. A missing report of any further ledger does not count: in a large network, one is always down.
 
-// taintTimeout is how long AddTaint waits for a ledger other than the controller.
+// taintTimeout is how long the client waits for evidence.
 const taintTimeout = 5 * time.Second
 
 // ErrTaintUnverified reports that only the controller of a receipt answered,
 // which can deny its own taint. It also matches ErrUnavailable.
 var ErrTaintUnverified = fmt.Errorf("%w: the taint is unverified", ErrUnavailable)
 
-// AddTaint adds to TaintedBy of records each ledger of their labels against
-// which any ledger that answers has valid evidence. It returns ErrTaintUnverified
-// if the network has ledgers other than a record's controller and none answers.
-// It sets IsTaintUnverified of the live records unless all answer.
+// AddTaint adds to TaintedBy of records each ledger of their labels against which a ledger of those labels, or one of ten
+// others, has valid evidence. It adds those that do not answer to Unavailable of the live records, and sets IsTaintUnverified if the
+// label names one. It returns ErrTaintUnverified if the network has ledgers other than a record's controller and none answers.
 func (c *Client) AddTaint(ctx context.Context, records []Receipt) error {
-	return c.addTaint(ctx, records, c.keyring.RemainingLedgers())
-}
-
-// VerifyTaint completes the taint of the Receipts of outcome as Read does, and sets IsTaintVerified.
-// It returns ErrTaintUnverified if no ledger but the deciding one answers; the outcome holds nevertheless.
-// After the client's first reports, it sends nothing and does not block while another ledger answers.
-func (c *Client) VerifyTaint(ctx context.Context, outcome *Outcome) error {
-	if len(outcome.Receipts) == 0 {
+	views := make([]*message.ReceiptView, len(records))
+	for index := range records {
+		views[index] = &records[index].ReceiptView
+	}
+	if !slices.ContainsFunc(views, func(view *message.ReceiptView) bool { return view.Status.IsLive() }) {
 		return nil
 	}
-	c.startFaultMonitor()
-	err := c.waitForTaint(ctx, label.NewSet(outcome.Receipts[0].State.Controller))
-	unreported := c.listUnreportedLedgers()
-	outcome.IsTaintVerified = true
-	for index := range outcome.Receipts {
-		view := &outcome.Receipts[index]
-		c.faults.completeView(view, unreported, err)
-		outcome.IsTaintVerified = outcome.IsTaintVerified && !view.IsTaintUnverified
+	unavailable := c.waitForPanel(ctx)
+	unreported, err := c.verifyViews(ctx, views)
+	for index := range records {
+		if record := &records[index]; record.Status.IsLive() {
+			missing := unavailable.Union(unreported.Intersect(record.Label.Ledgers()))
+			record.Unavailable = record.Unavailable.Union(missing.Subtract(label.NewSet(record.Ledger)))
+			record.IsTaintUnverified = record.IsTaintUnverified || record.Unavailable.Intersect(c.listTrustedLedgers()).Intersects(record.Label.Ledgers())
+		}
 	}
 	return err
 }
 
-// addTaint asks all ledgers, but waits for one outside reachable only if it has no other answer.
-func (c *Client) addTaint(ctx context.Context, records []Receipt, reachable label.Set) (err error) {
-	var suspects, unverified label.Set
-	for index := range records {
-		if record := &records[index]; record.Status.IsLive() {
-			suspects = suspects.Union(record.Label.Ledgers().Subtract(record.TaintedBy))
-			unverified.Add(record.Ledger)
-		}
-	}
-	if suspects.IsEmpty() || c.keyring.RemainingLedgers().Len() == 1 {
+// VerifyTaint completes the taint of the Receipts of outcome as Read does, and sets IsTaintVerified.
+// It returns ErrTaintUnverified if no ledger but the deciding one answers; the outcome holds nevertheless.
+// It does not block while the client has heard from the ledgers of the labels within the last seconds.
+func (c *Client) VerifyTaint(ctx context.Context, outcome *Outcome) error {
+	if len(outcome.Receipts) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, taintTimeout)
-	defer cancel()
-	responses, unreported := c.renewAllReports(ctx, suspects), c.keyring.RemainingLedgers()
-	defer func() {
-		for index := range records {
-			c.faults.completeView(&records[index].ReceiptView, unreported, err)
-		}
-	}()
-	var gracePeriod <-chan time.Time
-	for range cap(responses) {
-		select {
-		case <-gracePeriod:
-			return nil
-		case response := <-responses:
-			reachable = reachable.Subtract(label.NewSet(response.ledger))
-			if response.err == nil {
-				unverified = unverified.Intersect(label.NewSet(response.ledger))
-				unreported = unreported.Subtract(label.NewSet(response.ledger))
-			}
-		}
-		if unverified.IsEmpty() && reachable.IsEmpty() {
-			return nil
-		} else if unverified.IsEmpty() && gracePeriod == nil {
-			gracePeriod = time.After(recordGracePeriod)
+	views := make([]*message.ReceiptView, 0, 4)
+	for index := range outcome.Receipts {
+		views = append(views, &outcome.Receipts[index])
+	}
+	_, err := c.verifyViews(ctx, views)
+	outcome.IsTaintVerified = !slices.ContainsFunc(views, func(view *message.ReceiptView) bool { return view.IsTaintUnverified })
+	return err
+}
+
+// verifyViews calls completeView for each of views, after waitForTaint. It returns the results of that.
+func (c *Client) verifyViews(ctx context.Context, views []*message.ReceiptView) (unreported label.Set, err error) {
+	var controllers, witnesses label.Set
+	for _, view := range views {
+		if view.Status.IsLive() {
+			controllers.Add(view.State.Controller)
+			witnesses = witnesses.Union(listWitnesses(view))
 		}
 	}
-	return c.newTaintError(unverified)
+	unreported, err = c.waitForTaint(ctx, controllers, witnesses)
+	for _, view := range views {
+		c.faults.completeView(view, unreported, err)
+	}
+	return unreported, err
+}
+
+// listWitnesses returns the ledgers whose reports a live view needs. That of its controller would prove nothing.
+func listWitnesses(view *message.ReceiptView) label.Set {
+	witnesses := view.Label.Ledgers()
+	witnesses.Remove(view.State.Controller)
+	return witnesses
 }
 
 // ListFaultyLedgers returns the ledgers against which any ledger that answers has valid evidence.
 func (c *Client) ListFaultyLedgers(ctx context.Context) label.Set {
 	ctx, cancel := context.WithTimeout(ctx, taintTimeout)
 	defer cancel()
-	suspects := label.NewRangeSet(c.keyring.LedgerCount())
-	responses := c.renewAllReports(ctx, suspects)
+	responses := callAllLedgers(c, func(ledger label.LedgerID) (struct{}, error) {
+		return struct{}{}, c.getSession(ledger).renewReports(ctx)
+	})
 	for range cap(responses) {
 		<-responses
 	}
@@ -113,12 +107,10 @@ func (m *faultMonitor) addTaint(view *message.ReceiptView) {
 	}
 }
 
-// completeView calls addTaint and sets view.IsTaintUnverified. err is the result of the wait for the
-// reports. The report of the controller or of a faulty ledger would prove nothing.
+// completeView calls addTaint and sets view.IsTaintUnverified from the results of waitForTaint.
 func (m *faultMonitor) completeView(view *message.ReceiptView, unreported label.Set, err error) {
 	m.addTaint(view)
-	view.IsTaintUnverified = view.Status.IsLive() &&
-		(err != nil || !unreported.IsEmpty() && !unreported.Subtract(m.getProvenFaults()).IsSubsetOf(label.NewSet(view.State.Controller)))
+	view.IsTaintUnverified = view.Status.IsLive() && (err != nil || !unreported.IsEmpty() && unreported.Intersects(listWitnesses(view)))
 }
 
 // addEventTaint adds the proven faults to each receipt of events, once they cover the first reports.
@@ -127,10 +119,7 @@ func (c *Client) addEventTaint(ctx context.Context, events []Event) {
 		return
 	}
 	c.startFaultMonitor()
-	select {
-	case <-c.faults.initialized:
-	case <-ctx.Done():
-	}
+	_ = c.waitForFirstReports(ctx) // The events then have the taint that is known.
 	for _, event := range events {
 		for index := range event.Details.Receipts {
 			c.faults.addTaint(&event.Details.Receipts[index])
@@ -138,47 +127,47 @@ func (c *Client) addEventTaint(ctx context.Context, events []Event) {
 	}
 }
 
-// waitForTaint returns once the proven faults cover the first reports and, for each
-// of controllers, a recent one of another ledger.
-func (c *Client) waitForTaint(ctx context.Context, controllers label.Set) error {
-	awaited := c.faults.initialized
-	if !controllers.IsEmpty() {
-		awaited = c.faults.completed
-	}
-	select {
-	case <-awaited:
-	case <-ctx.Done():
-	}
-	if !c.faults.isInitialized() {
-		return fmt.Errorf("%w: the other ledgers have not reported: %w", ErrTaintUnverified, ctx.Err())
-	}
-	for controller := range controllers.All() {
-		if err := c.waitForReport(ctx, controller); err != nil {
-			return err
+// waitForTaint returns once the proven faults cover the first reports, recent ones of witnesses and, for
+// each of controllers, a recent one of another ledger. unreported holds those of witnesses that do not answer.
+func (c *Client) waitForTaint(ctx context.Context, controllers, witnesses label.Set) (unreported label.Set, err error) {
+	c.startFaultMonitor()
+	unreported, isPending := c.listUnreportedLedgers(witnesses)
+	if isPending {
+		for ledger := range unreported.All() {
+			if c.getSession(ledger).waitForReports(ctx, maxReportAge) == nil {
+				unreported.Remove(ledger)
+			}
 		}
 	}
-	return nil
+	err = c.waitForFirstReports(ctx)
+	for controller := range controllers.All() {
+		if err == nil {
+			err = c.waitForReport(ctx, controller)
+		}
+	}
+	return unreported.Subtract(c.faults.getProvenFaults()), err
 }
 
 // completeTaint adds the proven faults to the views of call, and ends it.
 func (c *Client) completeTaint(call *readCall) {
-	var unverified label.Set
-	if call.verifiesTaint && (!isClosed(c.faults.completed) || !c.hasRecentReport(call.ledger)) &&
-		slices.ContainsFunc(call.views, func(view message.ReceiptView) bool { return view.Status.IsLive() }) {
-		unverified.Add(call.ledger)
+	var controllers, witnesses label.Set
+	for index := range call.views {
+		if view := &call.views[index]; call.verifiesTaint && view.Status.IsLive() {
+			controllers, witnesses = label.NewSet(call.ledger), witnesses.Union(listWitnesses(view))
+		}
 	}
-	if unverified.IsEmpty() && c.faults.isInitialized() {
-		c.finishRead(call, nil)
-	} else {
-		go func(controllers label.Set) { c.finishRead(call, c.waitForTaint(call.ctx, controllers)) }(unverified)
+	unreported, isPending := c.listUnreportedLedgers(witnesses)
+	if !isPending && c.faults.isInitialized() && (controllers.IsEmpty() || c.hasRecentReport(call.ledger)) {
+		c.finishRead(call, unreported, nil)
+		return
 	}
+	go func(controllers, witnesses label.Set) {
+		unreported, err := c.waitForTaint(call.ctx, controllers, witnesses)
+		c.finishRead(call, unreported, err)
+	}(controllers, witnesses)
 }
 
-func (c *Client) finishRead(call *readCall, err error) {
-	var unreported label.Set
-	if call.verifiesTaint {
-		unreported = c.listUnreportedLedgers()
-	}
+func (c *Client) finishRead(call *readCall, unreported label.Set, err error) {
 	for index := range call.views {
 		c.faults.completeView(&call.views[index], unreported, err)
 	}

@@ -14,7 +14,7 @@ import (
 
 func TestFaultyControllerCannotHideItsTaint(t *testing.T) {
 	for name, test := range map[string]struct {
-		// Only controller and witness answer queries. The issuer is sourceLedger.
+		// Only controller and witness answer queries, and if they are one ledger, no other answers at all. The issuer is sourceLedger.
 		controller, witness label.LedgerID
 		isForged            bool
 		expected            label.Set
@@ -35,6 +35,9 @@ func TestFaultyControllerCannotHideItsTaint(t *testing.T) {
 			}
 			network.setScript(fakeScript{
 				exchange: func(replica proof.ReplicaID, _ *api.RequestBatch, response *api.ResponseBatch) error {
+					if test.witness == test.controller && replica.Ledger != test.controller {
+						return ErrUnavailable
+					}
 					if replica.Ledger == test.witness && replica.Ledger != test.controller {
 						response.FaultyLedgers = []byte{byte(test.controller)}
 					}

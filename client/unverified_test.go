@@ -35,7 +35,7 @@ func (n *fakeNetwork) setReceiptScript(view *message.ReceiptView, unreachable la
 	})
 }
 
-func TestTaintIsUnverifiedWhileAnyLedgerIsUnreachable(t *testing.T) {
+func TestTaintIsUnverifiedWhileALedgerOfTheLabelIsUnreachable(t *testing.T) {
 	t.Parallel()
 	network, ctx := startFakeNetwork(t), newContext(t, hangTimeout)
 	c, view := network.client, network.newView(receipt.ID{1}, 1, destinationLedger)
@@ -61,21 +61,21 @@ func TestTaintIsUnverifiedWhileAnyLedgerIsUnreachable(t *testing.T) {
 			return !outcome.IsTaintVerified, err
 		},
 	}
-	network.setReceiptScript(view, label.NewSet(thirdLedger))
+	network.setReceiptScript(view, label.NewSet(sourceLedger))
 	for name, call := range calls {
 		isUnverified, err := call()
-		for errors.Is(err, ErrUnavailable) && ctx.Err() == nil { // A loaded machine can delay the issuer's report.
+		for errors.Is(err, ErrUnavailable) && ctx.Err() == nil { // A loaded machine can delay the third ledger's report.
 			isUnverified, err = call()
 		}
 		if err != nil || !isUnverified {
 			t.Errorf("%s: isUnverified is %t and error is %v, expected true and no error", name, isUnverified, err)
 		}
 	}
-	network.setReceiptScript(view, label.Set{})
+	network.setReceiptScript(view, label.NewSet(thirdLedger))
 	for name, call := range calls {
 		for isUnverified, err := call(); isUnverified || err != nil; isUnverified, err = call() {
 			if ctx.Err() != nil {
-				t.Fatalf("%s: the taint stays unverified after the outage; error is %v", name, err)
+				t.Fatalf("%s: the taint stays unverified while only a ledger outside the label is down; error is %v", name, err)
 			}
 		}
 	}

@@ -48,7 +48,7 @@ type ReceiptView struct {
 	Label     label.Label
 	Confirmed bool
 	TaintedBy label.Set
-	// IsTaintUnverified is not encoded. A client sets it if a ledger has not reported
+	// IsTaintUnverified is not encoded. A client sets it if a ledger of the label has not reported
 	// its evidence, so that TaintedBy may be incomplete.
 	IsTaintUnverified bool
 	// MovedTo is the destination of the order that exported or consumed the

@@ -87,6 +87,15 @@ func (w *Warrant) Validate() error {
 // ID is id, creates for each warrant. The receipt IDs depend on the operator's
 // signature, so no other ledger can predict them.
 func (r *Request) ComputeIssuedStates(id receipt.OrderID) []receipt.State {
+	states := r.ComputeEarlierIssuedStates(id)
+	for index := range states {
+		states[index].ID = states[index].ID.ReplaceHome(r.Ledger)
+	}
+	return states
+}
+
+// ComputeEarlierIssuedStates is ComputeIssuedStates for a request that a ledger executed before rules version 4.
+func (r *Request) ComputeEarlierIssuedStates(id receipt.OrderID) []receipt.State {
 	seed := receipt.NewOrderID(r.Deadline, hashing.Sum256(append(append([]byte(issueTag), id[:]...), r.OperatorSignature[:]...)))
 	states := make([]receipt.State, len(r.Warrants))
 	shares := make(receipt.Backing, len(r.Warrants))

@@ -58,7 +58,7 @@ func produceOutputs(outputs []State, orderID OrderID, header *OrderHeader, itemI
 		output.Owner = item.Owner
 		output.Origin, output.Terms = orderID.Origin(), terms
 		if item.Type != Transfer {
-			produced[index].ID = DeriveID(orderID, Position{Item: itemIndex, Index: index})
+			produced[index].ID = item.DeriveOutputID(orderID, header, Position{Item: itemIndex, Index: index})
 		}
 	}
 	var err error

@@ -41,7 +41,7 @@ func (p *PartialOrder) ItemIndex(includedIndex int) int {
 func (p *PartialOrder) ListNewIDs(orderID OrderID, includedIndex int) (ids []ID) {
 	if item := &p.Items[includedIndex]; item.Type != Transfer {
 		for index := range item.OutputCount() {
-			ids = append(ids, DeriveID(orderID, Position{Item: p.ItemIndex(includedIndex), Index: index}))
+			ids = append(ids, item.DeriveOutputID(orderID, &p.Header, Position{Item: p.ItemIndex(includedIndex), Index: index}))
 		}
 	}
 	return ids

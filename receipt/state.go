@@ -151,7 +151,8 @@ type Position struct {
 	Index int
 }
 
-// DeriveID returns the ID of the new receipt at position in the order or issue request orderID.
+// DeriveID returns the hash from which the ID of the new receipt at position in the order or issue request
+// orderID is made. Item.DeriveOutputID returns that ID.
 func DeriveID(orderID OrderID, position Position) ID {
 	buffer := append(append(make([]byte, 0, 64), preimage.NewIDTag...), orderID[:]...)
 	hash := hashing.Sum256(preimage.AppendPosition(buffer, position.Item, position.Index))

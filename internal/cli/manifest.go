@@ -14,6 +14,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica/server"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 func init() { registerCommand(newManifestCommand) }
@@ -82,8 +83,9 @@ func (env *environment) createManifest(paths []string, noticePeriod time.Duratio
 	if _, err := os.Stat(profile.ManifestPath()); err == nil {
 		return fmt.Errorf("%s exists; use 'manifest add-ledger', or another --dir for a new network", profile.ManifestPath())
 	}
-	manifest := &proof.Manifest{Version: 1}
-	_, _ = rand.Read(manifest.Network[:]) // crypto/rand.Read never returns an error.
+	var seed [16]byte
+	_, _ = rand.Read(seed[:]) // crypto/rand.Read never returns an error.
+	manifest := &proof.Manifest{Network: receipt.NewNetworkID(seed), Version: 1}
 	if err := cmp.Or(manifest.SetNoticePeriod(noticePeriod), appendLedgers(manifest, paths)); err != nil {
 		return err
 	}

@@ -41,9 +41,15 @@ func newShowCommand(env *environment) *cobra.Command {
 // writeSearchNotices names the ledgers that the search could not ask.
 func (s *session) writeSearchNotices(output io.Writer, found *client.Receipt) {
 	manifest := s.client.Manifest()
-	if !found.Unavailable.IsEmpty() {
-		fmt.Fprintf(output, "UNVERIFIED: no answer from %s. If %s is dishonest, the real receipt may be there.\n\n",
-			display.DescribeLedgers(manifest, found.Unavailable), manifest.DescribeLedger(found.Ledger))
+	switch unavailable := display.DescribeLedgers(manifest, found.Unavailable); {
+	case found.IsControllerUnverified && found.Unavailable.IsEmpty():
+		fmt.Fprint(output, "UNVERIFIED: the ledger that this ID names is not among the record's issuers, so the record is forged.\n\n")
+	case found.IsControllerUnverified:
+		fmt.Fprintf(output, "UNVERIFIED: no answer from %s. If %s is dishonest, the real receipt may be there.\n\n", unavailable, manifest.DescribeLedger(found.Ledger))
+	case found.IsTaintUnverified && !found.Unavailable.IsEmpty():
+		fmt.Fprintf(output, "No answer from %s.\n\n", unavailable)
+	case !found.Unavailable.IsEmpty():
+		fmt.Fprintf(output, "No answer from %s. This receipt does not depend on that.\n\n", unavailable)
 	}
 	if !found.ReclaimsUnknownAt.IsEmpty() {
 		fmt.Fprintf(output, "Pruned archives: %s. It is unknown whether they replaced this receipt after a retirement.\n\n",

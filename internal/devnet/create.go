@@ -73,7 +73,7 @@ func Create(directory string, options Options) (*Network, error) {
 		return nil, err
 	}
 	authorityDigest := sha256.Sum256(authorityKey[ed25519.SeedSize:])
-	manifest := &proof.Manifest{Network: receipt.NetworkID(authorityDigest[:]), Version: 1, Ledgers: make([]proof.LedgerInfo, options.LedgerCount)}
+	manifest := &proof.Manifest{Network: receipt.NewNetworkID([16]byte(authorityDigest[:])), Version: 1, Ledgers: make([]proof.LedgerInfo, options.LedgerCount)}
 	if err := manifest.SetNoticePeriod(cmp.Or(options.NoticePeriod, proof.DefaultNoticePeriod)); err != nil {
 		return nil, err
 	}

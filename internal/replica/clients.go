@@ -41,7 +41,7 @@ func (r *Replica) handleSubmits(from *session.Session, entries []*api.Submit) {
 func (r *Replica) handleOtherEntries(from *session.Session, batch *api.RequestBatch) {
 	r.watches.HandleWatches(from, batch.Watches)
 	for _, entry := range batch.Reads {
-		r.queries.HandleRead(session.Reply{Session: from, Tag: entry.Tag}, entry.ReceiptIds)
+		r.queries.HandleRead(session.Reply{Session: from, Tag: entry.Tag}, entry)
 	}
 	for _, entry := range batch.Queries {
 		switch to := (session.Reply{Session: from, Tag: entry.Tag}); {

@@ -109,7 +109,8 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: outageArguments, ExpectedOutput: "violation of retirement",
 		},
 		{
-			Name: "search_hides_unavailable_ledgers", File: "../../client/find.go", Old: "selected.Unavailable = ", New: "_ = ",
+			Name: "search_hides_unavailable_ledgers", File: "../../client/panel.go", Old: "\tunavailable = c.listPanel()\n",
+			New:           "\tunavailable = c.listPanel()\n\tdefer func() { unavailable = label.Set{} }()\n",
 			TestArguments: outageArguments, ExpectedOutput: "violation of unverified",
 		},
 		{

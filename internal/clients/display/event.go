@@ -70,7 +70,7 @@ type History struct {
 func NewHistory(manifest *proof.Manifest, history *client.History, found *client.Receipt) History {
 	return History{
 		Events: NewEvents(manifest, history.Events), PrunedLedgers: history.Pruned, RetiredLedgers: history.Retired, RetiredSteps: history.RetiredSteps,
-		UnavailableLedgers: history.Unavailable, Truncated: history.IsTruncated, ControllerUnverified: !found.Unavailable.IsEmpty(), Shares: found.Shares,
+		UnavailableLedgers: history.Unavailable, Truncated: history.IsTruncated, ControllerUnverified: found.IsControllerUnverified, Shares: found.Shares,
 	}
 }
 

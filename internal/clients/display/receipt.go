@@ -27,12 +27,12 @@ type Receipt struct {
 	TaintedBy  []int              `json:"tainted_by"`
 	DisputedBy []int              `json:"disputed_by"`
 	termsform.Terms
-	// TaintUnverified reports that TaintedBy may be incomplete, because a ledger has not reported its evidence.
+	// TaintUnverified reports that TaintedBy may be incomplete, because a ledger of the label has not reported its evidence.
 	TaintUnverified bool `json:"taint_unverified,omitempty"`
-	// ControllerUnverified reports that the search had no answer from UnavailableLedgers, one
-	// of which may hold the real receipt if the ledger of this record is dishonest.
-	ControllerUnverified bool  `json:"controller_unverified,omitempty"`
-	UnavailableLedgers   []int `json:"unavailable_ledgers,omitempty"`
+	// ControllerUnverified is client.Receipt.IsControllerUnverified.
+	ControllerUnverified bool `json:"controller_unverified,omitempty"`
+	// UnavailableLedgers were asked, and did not answer.
+	UnavailableLedgers []int `json:"unavailable_ledgers,omitempty"`
 	// MovedTo is the destination of the order that exported or consumed the receipt.
 	MovedTo *label.LedgerID `json:"moved_to,omitempty"`
 	// ReclaimedAs holds the receipts by which the issuers replaced this one after a retirement.
@@ -105,7 +105,7 @@ func newReceiptWithAddress(view *message.ReceiptView, ownerAddress *string) Rece
 // NewFoundReceipt returns the JSON form of the result of a search.
 func NewFoundReceipt(found *client.Receipt) Receipt {
 	result := NewReceipt(&found.ReceiptView)
-	result.ControllerUnverified, result.UnavailableLedgers = !found.Unavailable.IsEmpty(), listLedgers(found.Unavailable)
+	result.ControllerUnverified, result.UnavailableLedgers = found.IsControllerUnverified, listLedgers(found.Unavailable)
 	result.ReclaimedAs, result.RetiredLedgers = found.ReclaimedAs, listLedgers(found.Retired)
 	result.Shares, result.ReclaimsUnknownAt = found.Shares, listLedgers(found.ReclaimsUnknownAt)
 	return result

@@ -13,7 +13,7 @@ import (
 )
 
 // TaintUnverifiedNotice explains message.ReceiptView.IsTaintUnverified.
-const TaintUnverifiedNotice = "The taint is unverified: a ledger did not answer, and may have evidence against one in the label."
+const TaintUnverifiedNotice = "The taint is unverified: a ledger in the label did not answer, or only the controller did."
 
 // HasUnverifiedTaint reports whether any of views has IsTaintUnverified.
 func HasUnverifiedTaint(views []*message.ReceiptView) bool {

@@ -59,7 +59,8 @@ func (b *batchCall) findStoredOutputs(ctx context.Context, trade *tradefile.Trad
 		return nil, err
 	}
 	request := bound.request
-	outputs := request.ComputeIssuedStates(request.ID)
+	// A stored issuance may be of an earlier release.
+	outputs := append(request.ComputeIssuedStates(request.ID), request.ComputeEarlierIssuedStates(request.ID)...)
 	if request.Kind == message.RequestOrder {
 		outputs, err = receipt.ApplyOrder(request.ID, &request.Order, request.InputStates)
 	}

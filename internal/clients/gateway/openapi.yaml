@@ -833,11 +833,11 @@ components:
         label: {$ref: "#/components/schemas/Label"}
         tainted_by: {$ref: "#/components/schemas/Ledgers"}
         disputed_by: {$ref: "#/components/schemas/Ledgers"}
-        taint_unverified: {type: boolean, description: "A ledger did not report its evidence, so tainted_by may be incomplete."}
+        taint_unverified: {type: boolean, description: "A ledger of the label did not answer, or only the controller did, so tainted_by may be incomplete."}
         controller_unverified:
           type: boolean
-          description: Set if a ledger did not answer the search for the receipt, or for an input of its order. If the ledger of this record is dishonest, that one may hold the real receipt.
-        unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
+          description: Set if this record, or an input of its order, may be forged. The issuer that the ID names has not confirmed it, and the real receipt may be at a ledger that did not answer.
+        unavailable_ledgers: {$ref: "#/components/schemas/Ledgers", description: "The ledgers that were asked and did not answer. Without one of the two marks, the receipt does not depend on them."}
         moved_to: {$ref: "#/components/schemas/Ledger"}
         open_order_id: {$ref: "#/components/schemas/OrderID"}
         variant: {$ref: "#/components/schemas/Variant"}
@@ -935,7 +935,7 @@ components:
         totals_by_kind: {type: array, description: The totals of all pages., items: {$ref: "#/components/schemas/KindTotal"}}
         ledgers: {$ref: "#/components/schemas/Ledgers"}
         retired_ledgers: {$ref: "#/components/schemas/Ledgers", description: The other issuers replace their metal that was there. Metal that these issued is not replaced.}
-        taint_unverified: {type: boolean, description: "A ledger did not report its evidence, so each tainted_by may be incomplete."}
+        taint_unverified: {type: boolean, description: "A ledger of some label did not answer, or only the controller did, so that tainted_by may be incomplete."}
         unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
         receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
         next_cursor: {$ref: "#/components/schemas/NextCursor"}

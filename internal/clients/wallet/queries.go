@@ -196,7 +196,7 @@ func (w *Wallet) locateInputs(ctx context.Context, ledger LedgerName, idTexts []
 func (w *Wallet) getInputStates(ctx context.Context, found []client.Receipt, options *client.Options) (_ []receipt.State, err error) {
 	states := make([]receipt.State, len(found))
 	for index, input := range found {
-		options.IsSearchUnverified = options.IsSearchUnverified || !input.Unavailable.IsEmpty()
+		options.IsSearchUnverified = options.IsSearchUnverified || input.IsControllerUnverified
 		if input.Status == message.StatusReclaimed {
 			return nil, NewInputError("receipt %v is RECLAIMED; use the receipts that replace it: %v", input.State.ID, input.ReclaimedAs)
 		}

@@ -17,7 +17,7 @@ const newIDTag = "Trcl"
 func DeriveState(stranded *receipt.State, digest receipt.Digest, issuer label.LedgerID, signature *receipt.Signature) receipt.State {
 	hash := sha256.Sum256(slices.Concat([]byte(newIDTag), digest[:], []byte{byte(issuer)}, signature[:]))
 	return receipt.State{
-		ID: receipt.ID(hash[:]), Origin: receipt.Origin(digest[:]), Kind: stranded.Kind, Owner: stranded.Owner, Controller: issuer,
+		ID: receipt.ID(hash[:]).ReplaceHome(issuer), Origin: receipt.Origin(digest[:]), Kind: stranded.Kind, Owner: stranded.Owner, Controller: issuer,
 		Backing: receipt.Backing{{Issuer: issuer, Quantity: GetShare(stranded, issuer)}}, Terms: stranded.Terms,
 	}
 }

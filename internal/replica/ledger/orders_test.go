@@ -43,13 +43,22 @@ func (o *testOrder) buildExport(states ...receipt.State) *message.Message {
 	}
 }
 
+// addressIssuance is addressRequest, and returns the states that issuer creates under its rules.
+func (n *network) addressIssuance(issuer label.LedgerID, request *message.Request) []receipt.State {
+	id := n.addressRequest(issuer, request)
+	if n.nodes[issuer].runsEarlierRules() {
+		return request.ComputeEarlierIssuedStates(id)
+	}
+	return request.ComputeIssuedStates(id)
+}
+
 func (n *network) issueStates(issuer label.LedgerID, count int) []receipt.State {
 	request := &message.Request{Kind: message.RequestIssue}
 	for index := range count {
 		number := fmt.Sprint(n.nodes[issuer].height, "/", index)
 		request.Warrants = append(request.Warrants, message.Warrant{Number: number, Kind: "copper/A", Quantity: 1 << 20, Owner: alice})
 	}
-	states := request.ComputeIssuedStates(n.addressRequest(issuer, request))
+	states := n.addressIssuance(issuer, request)
 	n.checker.RecordIssue(states)
 	n.requireNoError(n.submitRequest(issuer, request, true))
 	return states

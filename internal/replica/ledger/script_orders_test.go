@@ -67,7 +67,7 @@ func (s *script) createOrder(a *arguments) {
 		s.checker.RecordSignedOrder(created.id, &order, created.states)
 	}
 	for position, outputName := range outputNames {
-		s.nameReceipt(outputName, receipt.DeriveID(created.id, position))
+		s.nameReceipt(outputName, order.Items[position.Item].DeriveOutputID(created.id, &order.Header, position))
 	}
 	s.orders[name], s.names[created.id] = created, name
 }

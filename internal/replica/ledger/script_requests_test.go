@@ -73,7 +73,7 @@ func (s *script) issueReceipts(a *arguments) {
 			Quantity: a.getInteger("quantity", 10), Owner: s.getOwner(a.getString("owner", "alice")), IsIndivisible: a.getBool("indivisible"),
 		})
 	}
-	states := request.ComputeIssuedStates(s.addressRequest(a.getLedger("ledger"), request))
+	states := s.addressIssuance(a.getLedger("ledger"), request)
 	s.checker.RecordIssue(states)
 	for index, name := range a.values {
 		s.nameReceipt(name, states[index].ID)

@@ -122,6 +122,9 @@ func (n *network) issueReceipts(issuer *member, numberPrefix string, count int) 
 		n.issuedQuantities[issuer.id] += 1 << 20
 	}
 	issuer.executeBlock(issuer.rulesVersion, [][]byte{issue.AppendTo(nil)}, nil)
+	if issuer.rulesVersion < ledger.LatestRulesVersion {
+		return issue.ComputeEarlierIssuedStates(issue.ComputeID(prooftest.Network))
+	}
 	return issue.ComputeIssuedStates(issue.ComputeID(prooftest.Network))
 }
 

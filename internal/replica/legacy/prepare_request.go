@@ -78,7 +78,7 @@ func (p *preparer) prepareRequest(request *preparedRequest, encoded []byte) erro
 }
 
 func (b *requestBody) prepareIssue(id receipt.OrderID) {
-	states := b.ComputeIssuedStates(id)
+	states := b.ComputeEarlierIssuedStates(id)
 	b.issued = make([]issuedState, len(states))
 	for index := range states {
 		b.issued[index] = issuedState{&states[index], states[index].Digest(), hashWarrantNumber(b.Warrants[index].Number)}

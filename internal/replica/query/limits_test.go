@@ -21,7 +21,7 @@ func TestWaitingJobsDoNotRetainTheirBatch(t *testing.T) {
 	client := looptest.NewClient(session.Client{}, 1<<20)
 	looptest.ExpectBatchReleased(t, make([]byte, receiptIDBytes), func(entry []byte) {
 		service.HandleQuery(client.Reply, api.QueryHeight, entry)
-		service.HandleRead(client.Reply, entry)
+		service.HandleRead(client.Reply, &api.Read{ReceiptIds: entry})
 	})
 	if service.DeferredCount() != 2 {
 		t.Errorf("%d jobs wait, expected 2", service.DeferredCount())

@@ -22,8 +22,9 @@ const (
 	prefetchReadCount = 32
 )
 
-// HandleRead responds with the committed views of the receipts whose IDs are concatenated in ids.
-func (s *Service) HandleRead(to session.Reply, ids []byte) {
+// HandleRead responds with the committed views of the receipts that read names.
+func (s *Service) HandleRead(to session.Reply, read *api.Read) {
+	ids := read.ReceiptIds
 	if len(ids)%receiptIDBytes != 0 || len(ids)/receiptIDBytes > api.MaxReadReceipts {
 		to.SendError(api.ErrorCode_INVALID, fmt.Errorf(
 			"receipt_ids has %d bytes, expected at most %d IDs of %d bytes", len(ids), api.MaxReadReceipts, receiptIDBytes))
@@ -34,7 +35,7 @@ func (s *Service) HandleRead(to session.Reply, ids []byte) {
 		class |= costScan
 	}
 	// A waiting job must not retain the batch around ids.
-	s.submitJob(job{Reply: to, class: class, size: len(ids), receiptIDs: bytes.Clone(ids)})
+	s.submitJob(job{Reply: to, class: class, size: len(ids), receiptIDs: bytes.Clone(ids), prefersRegistry: read.PrefersRegistry})
 }
 
 func (j *job) isRead() bool { return j.serve == nil }
@@ -89,8 +90,13 @@ func (s *scheduler) readViews(jobs []job, showsOrderIDs []bool, idCount int) []a
 		}
 		firstView := len(views)
 		for id := range slices.Chunk(jobs[index].receiptIDs, receiptIDBytes) {
-			start := len(buffer)
-			buffer = s.config.Ledger.AppendReceiptView(buffer, receipt.ID(id), showsOrderIDs[index])
+			start, hasEntry := len(buffer), false
+			if jobs[index].prefersRegistry {
+				buffer, hasEntry = s.config.Ledger.AppendEntryView(buffer, receipt.ID(id))
+			}
+			if !hasEntry {
+				buffer = s.config.Ledger.AppendReceiptView(buffer, receipt.ID(id), showsOrderIDs[index])
+			}
 			views = append(views, slices.Clip(buffer[start:]))
 		}
 		results[index].Tag, results[index].Views = jobs[index].Tag, slices.Clip(views[firstView:])

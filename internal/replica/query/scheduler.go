@@ -40,8 +40,9 @@ type job struct {
 	size int
 	// serve responds or calls runInBackground, and returns the work that it did on the event loop.
 	// It is nil for a read of receiptIDs.
-	serve      func(j job) time.Duration
-	receiptIDs []byte
+	serve           func(j job) time.Duration
+	receiptIDs      []byte
+	prefersRegistry bool
 	// isCanceled is nil for a read, which many of a client's calls share.
 	isCanceled *atomic.Bool
 

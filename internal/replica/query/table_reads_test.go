@@ -25,7 +25,9 @@ type tableFixture struct {
 // runTableTest runs test for a read and for a query.
 func runTableTest(t *testing.T, test func(f *tableFixture, submitJob func())) {
 	for name, submitJob := range map[string]func(*tableFixture){
-		"read":  func(f *tableFixture) { f.HandleRead(f.client.Reply, make([]byte, receiptIDBytes)) },
+		"read": func(f *tableFixture) {
+			f.HandleRead(f.client.Reply, &api.Read{ReceiptIds: make([]byte, receiptIDBytes)})
+		},
 		"query": func(f *tableFixture) { f.HandleQuery(f.client.Reply, api.QueryPolicy, nil) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -33,20 +33,24 @@ func TestSearchWhileAnEarlierControllerIsDown(t *testing.T) {
 	}
 	requireOpenOrderIsHidden(t, user, 1)
 	shown := runForResult[display.Receipt](user, "show", id)
-	requireDeepEqual(t, "status and controller_unverified", []any{shown.Status, shown.ControllerUnverified}, []any{"ACTIVE", true})
-	requireContains(t, user.runCommand("show", id), "UNVERIFIED: no answer from")
-	requireDeepEqual(t, "taint_unverified without a search", runForResult[display.Receipt](user, "show", id, "--ledger", "2").TaintUnverified, true)
-	user.runCommand("order", "create", "--transfer", id+"=holder", "--to-ledger", "0", "--output", "order.json")
-	requireDeepEqual(t, "controller_unverified of the file", runForResult[display.Order](user, "order", "show", "order.json").ControllerUnverified, true)
+	requireDeepEqual(t, "status and controller_unverified", []any{shown.Status, shown.ControllerUnverified}, []any{"ACTIVE", false})
+	requireDeepEqual(t, "taint_unverified and unavailable_ledgers", []any{shown.TaintUnverified, shown.UnavailableLedgers}, []any{false, []int{1}})
+	requireContains(t, user.runCommand("show", id), "This receipt does not depend on that.")
+	shown = runForResult[display.Receipt](user, "show", id, "--ledger", "2")
+	requireDeepEqual(t, "the same without a search", []any{shown.TaintUnverified, shown.UnavailableLedgers}, []any{false, []int{1}})
 	user.runCommand("transfer", id, "--to-ledger", "0")
-	orderID := requireMarks("2", true).OrderID.String()
-	requireDeepEqual(t, "controller_unverified of the status", runForResult[display.Outcome](user, "order", "status", orderID).Receipts[0].ControllerUnverified, true)
+	orderID := requireMarks("2", false).OrderID.String()
+	requireDeepEqual(t, "controller_unverified of the status", runForResult[display.Outcome](user, "order", "status", orderID).Receipts[0].ControllerUnverified, false)
 
 	for index := range uint8(proof.ReplicaCount) {
 		requireNoError(t, network.KillReplica(proof.ReplicaID{Ledger: 0, Index: index}))
 	}
 	outcome := runForResult[display.Outcome](user, "order", "status", orderID)
 	requireDeepEqual(t, "taint_unverified while only the destination answers", outcome.Receipts[0].TaintUnverified, true)
+	requireDeepEqual(t, "controller_unverified of the status", outcome.Receipts[0].ControllerUnverified, true)
+	requireContains(t, user.runCommand("show", id), "UNVERIFIED: no answer from")
+	user.runCommand("order", "create", "--transfer", id+"=holder", "--to-ledger", "2", "--output", "order.json")
+	requireDeepEqual(t, "controller_unverified of the file", runForResult[display.Order](user, "order", "show", "order.json").ControllerUnverified, true)
 }
 
 // requireOpenOrderIsHidden exports a receipt to downLedger, and reads it as an auditor and as a participant.

@@ -128,7 +128,7 @@ func (w *world) listEarlierControllers(order *knownOrder, output *receipt.State)
 		for _, input := range item.Inputs {
 			isProducer := input.ID == output.ID
 			for outputIndex := 0; item.Type != receipt.Transfer && outputIndex < item.OutputCount(); outputIndex++ {
-				isProducer = isProducer || receipt.DeriveID(order.ID, receipt.Position{Item: itemIndex, Index: outputIndex}) == output.ID
+				isProducer = isProducer || item.DeriveOutputID(order.ID, &order.Request.Order.Header, receipt.Position{Item: itemIndex, Index: outputIndex}) == output.ID
 			}
 			if isProducer {
 				controllers = controllers.Union(w.controllers[input.Digest]).Union(label.NewSet(input.Source))

@@ -65,10 +65,23 @@ function createWarrantSection({ warrant, indivisible }) {
   return createSection(`Warrant ${warrant.number}`, indivisible ? createHint("This lot cannot be split or merged.") : "", attributes);
 }
 
+/** @param {Receipt} receipt @returns {Content} */
+function createSearchNotice({ controller_unverified: isUnverified, taint_unverified: isTaintUnverified, unavailable_ledgers: unavailable }) {
+  if (!unavailable) {
+    return isUnverified ? createNotice("This record is forged.", "bad", "The ledger that its ID names is not among its issuers.") : "";
+  }
+  if (isUnverified) {
+    return createNotice(`Unverified: ${describeOutage(unavailable)}`, "warning", "If this record is forged, the real receipt may be there.");
+  }
+  return isTaintUnverified
+    ? createNotice(describeOutage(unavailable), "warning", "The taint is therefore unverified.")
+    : createNotice(describeOutage(unavailable), "", "This receipt does not depend on that.");
+}
+
 /** @param {Copy} copy @param {Receipt} state @returns {Content[]} */
 function renderSummary({ receipt, ledger, slotKey, hasOtherCopy, isSubstitute }, state) {
   const title = state.controller === null ? "Receipt" : `${formatQuantity(state.quantity)} of ${state.kind}`;
-  const { status, unavailable_ledgers: unavailable } = receipt;
+  const { status } = receipt;
   return [
     createElement("h1", {}, title, createStatusBadges(receipt)),
     status in STATUS_EXPLANATIONS ? createNotice(explainStatus(receipt), "") : "",
@@ -85,9 +98,7 @@ function renderSummary({ receipt, ledger, slotKey, hasOtherCopy, isSubstitute },
           createIdLink("receipt", receipt.id),
         )
       : "",
-    unavailable
-      ? createNotice(`Unverified: ${describeOutage(unavailable)}`, "warning", "If this record is forged, the real receipt may be there.")
-      : "",
+    createSearchNotice(receipt),
     createSharesSection(receipt),
   ];
 }

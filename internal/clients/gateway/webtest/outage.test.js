@@ -102,3 +102,18 @@ test("Network shows no rate for idle ledgers after a retirement", async () => {
     .nth(2)
     .waitFor();
 });
+
+test("a receipt's page names an unrelated ledger that is down, without a warning", async () => {
+  const id = issueWarrant(0, "W-3");
+  /** @type {{ledger: number, pid: number}[]} */
+  const replicas = network.runCommand("devnet", "status").replicas;
+  const paused = replicas.filter((replica) => replica.ledger === 2);
+  try {
+    for (const { pid } of paused) process.kill(pid, "SIGSTOP");
+    await tab.searchFor(id);
+    await tab.waitForText("This receipt does not depend on that.");
+    assert.equal(await tab.page.locator("main").getByText(/unverified/i).count(), 0);
+  } finally {
+    for (const { pid } of paused) process.kill(pid, "SIGCONT");
+  }
+});

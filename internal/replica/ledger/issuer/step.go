@@ -177,7 +177,7 @@ func (r *Rules) completeMergeStep(export *block.Message, source *transition.Step
 		s.isDeclined, s.hasInvalidItem = true, true
 		return
 	}
-	output.ID, output.Version, output.Terms = receipt.DeriveID(export.OrderID, receipt.Position{Item: source.Position.Item}), 0, nil
+	output.ID, output.Version, output.Terms = source.Item.DeriveOutputID(export.OrderID, &export.Order.Header, receipt.Position{Item: source.Position.Item}), 0, nil
 	output.Owner, output.Controller, output.Origin = source.Item.Owner, s.holder, export.OrderID.Origin()
 	s.outputs = output.AppendTo(s.outputs)
 	if source.Position.Index == firstInput {

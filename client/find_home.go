@@ -1,0 +1,196 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/common/timing"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// An ID names its home, an issuer of the real receipt. A record with the state that the home has registered
+// is therefore the real receipt, unless a ledger of that receipt's own label is dishonest.
+
+const (
+	// maxHomeAttempts is how often a search starts at the home, while the receipt moves or its registration is in transit.
+	maxHomeAttempts = 6
+	// homeRetryDelay doubles with each attempt.
+	homeRetryDelay = 10 * time.Millisecond
+)
+
+// homeSearch follows one ID from its home to its controller.
+type homeSearch struct {
+	id receipt.ID
+	// ledger is the one to read next. view is its answer, which is nil if it gave none.
+	ledger label.LedgerID
+	view   *message.ReceiptView
+	// entry is the home's answer.
+	entry *message.ReceiptView
+	// found is nil until the controller has shown the state of entry.
+	found    *Receipt
+	hasMoved bool
+}
+
+// readAtLedgers sets the view of each of searches.
+func (c *Client) readAtLedgers(ctx context.Context, searches []*homeSearch, prefersRegistry bool) {
+	groups := map[label.LedgerID][]*homeSearch{}
+	for _, search := range searches {
+		groups[search.ledger], search.view = append(groups[search.ledger], search), nil
+	}
+	var reads sync.WaitGroup
+	for ledger, group := range groups {
+		ids := make([]receipt.ID, len(group))
+		for index, search := range group {
+			ids[index] = search.id
+		}
+		reads.Add(1)
+		c.startRead(ledger, ids, &readCall{ctx: ctx, prefersRegistry: prefersRegistry, endsOnOutage: true, done: func(views []message.ReceiptView, _ error) {
+			for index := range views {
+				group[index].view = &views[index]
+			}
+			reads.Done()
+		}})
+	}
+	reads.Wait()
+}
+
+// readEntries sets the entry of each of searches whose home has registered a state, and is not known to be faulty.
+func (c *Client) readEntries(ctx context.Context, searches []*homeSearch) {
+	for _, search := range searches {
+		*search = homeSearch{id: search.id, ledger: search.id.GetHome()}
+	}
+	c.readAtLedgers(ctx, searches, true)
+	for _, search := range searches {
+		view := search.view
+		if view != nil && view.Status.IsLive() && view.Confirmed && view.State.Backing.Contains(search.ledger) && !c.faults.getProvenFaults().Contains(search.ledger) {
+			search.entry = view
+		}
+	}
+}
+
+// matchesEntry reports whether view is live with the state of entry, and nothing is held against the home.
+func matchesEntry(view, entry *message.ReceiptView) bool {
+	return entry != nil && view.Status.IsLive() && view.State.Equal(&entry.State) && (entry.Status == message.StatusActive || view.Status == message.StatusOutgoing) &&
+		!view.TaintedBy.Union(view.Label.DisputedBy).Contains(view.State.ID.GetHome())
+}
+
+// followEntries sets found or hasMoved of each of searches that has an entry, if its controller answers.
+func (c *Client) followEntries(ctx context.Context, searches []*homeSearch) {
+	var remote, outgoing []*homeSearch
+	for _, search := range searches {
+		// An answer with a label is the home's own record.
+		if search.entry != nil && len(search.entry.Label.Entries) == 0 {
+			search.ledger, remote = search.entry.State.Controller, append(remote, search)
+		}
+	}
+	c.readAtLedgers(ctx, remote, false)
+	for _, search := range searches {
+		switch view := search.view; {
+		case search.entry == nil || view == nil:
+		case matchesEntry(view, search.entry):
+			search.found = &Receipt{ReceiptView: *view, Ledger: search.ledger}
+			if view.Status == message.StatusOutgoing {
+				search.ledger, outgoing = view.MovedTo, append(outgoing, search)
+			}
+		default:
+			search.hasMoved = isLater(view, &message.ReceiptView{Status: message.StatusOutgoing, State: search.entry.State})
+		}
+	}
+	c.readAtLedgers(ctx, outgoing, false)
+	for _, search := range outgoing {
+		switch {
+		case search.view == nil && c.keyring.RetiredLedgers().Contains(search.ledger):
+			search.found = nil
+		case search.view == nil:
+			search.found.Unavailable, search.found.IsControllerUnverified = label.NewSet(search.ledger), true
+		case search.view.Slot != receipt.NoSlot: // It may be a forgery that hides the successor.
+			search.found = nil
+		case isLater(search.view, &search.found.ReceiptView):
+			search.found, search.hasMoved = nil, true
+		}
+	}
+}
+
+// searchHomes returns the live record of each of ids whose state its home has registered, and nil for the others.
+func (c *Client) searchHomes(ctx context.Context, ids []receipt.ID) []*Receipt {
+	searches, results := newHomeSearches(ids), make([]*Receipt, len(ids))
+	c.startFaultMonitor()
+	open := slices.Clone(searches)
+	for attempt := 1; ; attempt++ {
+		c.readEntries(ctx, open)
+		c.followEntries(ctx, open)
+		open = slices.DeleteFunc(open, func(search *homeSearch) bool { return !search.hasMoved })
+		if len(open) == 0 || attempt == maxHomeAttempts || !timing.Sleep(ctx, homeRetryDelay<<(attempt-1)) {
+			break
+		}
+	}
+	_ = c.waitForFirstReports(ctx) // After an error, the caller's context has ended.
+	for index, search := range searches {
+		if search.found != nil && !c.faults.getProvenFaults().Contains(search.id.GetHome()) {
+			c.faults.addTaint(&search.found.ReceiptView)
+			results[index] = search.found
+		}
+	}
+	return results
+}
+
+func newHomeSearches(ids []receipt.ID) []*homeSearch {
+	searches := make([]*homeSearch, len(ids))
+	for index, id := range ids {
+		searches[index] = &homeSearch{id: id}
+	}
+	return searches
+}
+
+// searchHomesAndPanel is searchHomes without the records of which a ledger of the panel has a second copy. A dishonest home
+// can have confirmed both.
+func (c *Client) searchHomesAndPanel(ctx context.Context, ids []receipt.ID) []*Receipt {
+	var results []*Receipt
+	var search sync.WaitGroup
+	search.Go(func() { results = c.searchHomes(ctx, ids) })
+	answers, unavailable := callPanel(ctx, c, minPanelAnswers, func(ctx context.Context, ledger label.LedgerID) ([][]Receipt, error) {
+		return c.readAllSlots(&readCall{ctx: ctx, endsOnOutage: true}, ledger, ids...)
+	})
+	search.Wait()
+	for index, found := range results {
+		if found == nil {
+			continue
+		}
+		found.Unavailable = found.Unavailable.Union(unavailable.Subtract(label.NewSet(found.Ledger, ids[index].GetHome())))
+		for _, answer := range answers {
+			if answer.ledger != found.Ledger && slices.ContainsFunc(answer.value[index], func(other Receipt) bool {
+				return isActive(other) && other.State.Backing.Contains(ids[index].GetHome())
+			}) {
+				results[index] = nil
+			}
+		}
+	}
+	return results
+}
+
+// markUnverified sets IsControllerUnverified of the results of a search of all ledgers.
+func (c *Client) markUnverified(ctx context.Context, results []Receipt) {
+	var ids []receipt.ID
+	var candidates []*Receipt
+	for index := range results {
+		found := &results[index]
+		found.IsControllerUnverified = !found.Unavailable.IsEmpty() || c.isForeignToHome(&found.ReceiptView)
+		if home := found.State.ID.GetHome(); found.IsControllerUnverified && isActive(*found) && found.State.Backing.Contains(home) && !found.Unavailable.Contains(home) {
+			ids, candidates = append(ids, found.State.ID), append(candidates, found)
+		}
+	}
+	searches := newHomeSearches(ids)
+	c.readEntries(ctx, searches)
+	for index, found := range candidates {
+		found.IsControllerUnverified = !matchesEntry(&found.ReceiptView, searches[index].entry)
+	}
+}
+
+// isForeignToHome reports whether view is live although the ledger that its ID names is none of its issuers.
+func (c *Client) isForeignToHome(view *message.ReceiptView) bool {
+	return c.Network().HasOnlyHomeIDs() && view.Status.IsLive() && !view.State.Backing.Contains(view.State.ID.GetHome())
+}

@@ -1,0 +1,201 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+
+	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// homeID is that of a receipt which sourceLedger has issued.
+var homeID = receipt.ID{1}.ReplaceHome(sourceLedger)
+
+func startHomeNetwork(t *testing.T, ledgerCount int) *fakeNetwork {
+	return startFakeLedgers(t, receipt.NewNetworkID([16]byte{1}), ledgerCount)
+}
+
+// newHomeScript has registered at each of its issuers, and each of records at its controller. The replicas of down end each stream.
+func newHomeScript(down label.Set, registered *message.ReceiptView, records ...*message.ReceiptView) fakeScript {
+	return fakeScript{
+		exchange: func(replica proof.ReplicaID, _ *api.RequestBatch, _ *api.ResponseBatch) error {
+			if down.Contains(replica.Ledger) {
+				return ErrUnavailable
+			}
+			return nil
+		},
+		entry: func(replica proof.ReplicaID) *message.ReceiptView {
+			if !registered.State.Backing.Contains(replica.Ledger) || registered.State.Controller == replica.Ledger {
+				return nil
+			}
+			return &message.ReceiptView{Status: registered.Status, State: registered.State, Confirmed: true}
+		},
+		read: func(replica proof.ReplicaID, id receipt.ID) *message.ReceiptView {
+			for _, record := range records {
+				if record.State.Controller == replica.Ledger {
+					return record
+				}
+			}
+			return &message.ReceiptView{State: receipt.State{ID: id}}
+		},
+		query: func(proof.ReplicaID, *api.Query) []byte { return nil },
+	}
+}
+
+func (n *fakeNetwork) newConfirmedView(version uint64, issuer, controller label.LedgerID) *message.ReceiptView {
+	view := n.newView(homeID, version, controller)
+	view.Confirmed, view.State.Backing[0].Issuer, view.Label = true, issuer, label.New(issuer)
+	view.Label.AddEdge(issuer, controller)
+	return view
+}
+
+// findVerifiedReceipt repeats the search until it has no mark, because a loaded machine can delay an answer.
+func (n *fakeNetwork) findVerifiedReceipt(t *testing.T) Receipt {
+	t.Helper()
+	for ctx := newContext(t, hangTimeout/4); ; {
+		found, err := n.client.FindReceipts(ctx, homeID)
+		if err == nil && !found[0].IsControllerUnverified && !found[0].IsTaintUnverified {
+			return found[0]
+		}
+		if ctx.Err() != nil {
+			t.Fatalf("result is %+v with error %v, expected a verified receipt", found, err)
+		}
+	}
+}
+
+func TestUnrelatedOutageLeavesReceiptVerified(t *testing.T) {
+	for name, networkID := range map[string]receipt.NetworkID{"new network": receipt.NewNetworkID([16]byte{1}), "upgraded network": {1}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := startFakeLedgers(t, networkID, 3)
+			view := network.newConfirmedView(1, sourceLedger, destinationLedger)
+			network.setScript(newHomeScript(label.NewSet(thirdLedger), view, view))
+			if found := network.findVerifiedReceipt(t); found.Ledger != destinationLedger || !found.Unavailable.Contains(thirdLedger) {
+				t.Fatalf("ledger is %d and unavailable ledgers are %v, expected %d and %d", found.Ledger, found.Unavailable, destinationLedger, thirdLedger)
+			}
+		})
+	}
+}
+
+func TestForgeryDoesNotPassDuringAnOutage(t *testing.T) {
+	bothLedgers := label.NewSet(sourceLedger, destinationLedger)
+	for name, test := range map[string]struct {
+		version uint64
+		issuer  label.LedgerID
+		down    label.Set
+	}{
+		"own issuance while the issuer and the holder are down": {version: 2, issuer: thirdLedger, down: bothLedgers},
+		"own issuance while the holder is down":                 {version: 2, issuer: thirdLedger, down: label.NewSet(destinationLedger)},
+		"stale copy while the issuer and the holder are down":   {version: 1, issuer: sourceLedger, down: bothLedgers},
+		"stale copy while the holder is down":                   {version: 1, issuer: sourceLedger, down: label.NewSet(destinationLedger)},
+		"later version while the holder is down":                {version: 3, issuer: sourceLedger, down: label.NewSet(destinationLedger)},
+	} {
+		for _, networkID := range []receipt.NetworkID{receipt.NewNetworkID([16]byte{1}), {1}} {
+			t.Run(fmt.Sprintf("%s in network %v", name, networkID), func(t *testing.T) {
+				t.Parallel()
+				network := startFakeLedgers(t, networkID, 4)
+				forgery := network.newConfirmedView(test.version, test.issuer, thirdLedger)
+				network.setScript(newHomeScript(test.down, network.newConfirmedView(2, sourceLedger, destinationLedger), forgery))
+				found, err := network.client.FindReceipts(newContext(t, hangTimeout), homeID)
+				if err != nil && !errors.Is(err, ErrTaintUnverified) || !found[0].IsControllerUnverified || !test.down.IsSubsetOf(found[0].Unavailable) {
+					t.Fatalf("result is %+v with error %v, expected an unverified record that names the ledgers %v", found, err, test.down)
+				}
+			})
+		}
+	}
+}
+
+func TestControllerCannotChangeTheRegisteredState(t *testing.T) {
+	t.Parallel()
+	network := startHomeNetwork(t, 3)
+	stolen := network.newConfirmedView(1, sourceLedger, destinationLedger)
+	stolen.State.Owner[0]++
+	network.setScript(newHomeScript(label.NewSet(thirdLedger), network.newConfirmedView(1, sourceLedger, destinationLedger), stolen))
+	found, err := network.client.LocateReceipts(newContext(t, hangTimeout), homeID)
+	if err != nil || !found[0].IsControllerUnverified {
+		t.Fatalf("result is %+v with error %v, expected an unverified record", found, err)
+	}
+}
+
+func TestSearchIgnoresAForgeryOfAnotherIssuer(t *testing.T) {
+	t.Parallel()
+	network := startHomeNetwork(t, 3)
+	view := network.newConfirmedView(1, sourceLedger, destinationLedger)
+	network.setScript(newHomeScript(label.Set{}, view, view, network.newConfirmedView(0, thirdLedger, thirdLedger)))
+	if found := network.findVerifiedReceipt(t); found.Ledger != destinationLedger {
+		t.Fatalf("ledger is %d, expected %d", found.Ledger, destinationLedger)
+	}
+	found, err := network.client.LocateReceiptsAt(newContext(t, hangTimeout), thirdLedger, homeID)
+	if err != nil || !found[0].IsControllerUnverified {
+		t.Fatalf("the forgery is %+v with error %v, expected an unverified record", found, err)
+	}
+}
+
+func TestPanelRevealsASecondCopyOfTheHome(t *testing.T) {
+	t.Parallel()
+	network := startHomeNetwork(t, 3)
+	network.client.activeGracePeriod, network.client.recordGracePeriod = hangTimeout, hangTimeout
+	view := network.newConfirmedView(1, sourceLedger, destinationLedger)
+	network.setScript(newHomeScript(label.Set{}, view, view, network.newConfirmedView(1, sourceLedger, thirdLedger)))
+	if _, err := network.client.FindReceipts(newContext(t, hangTimeout), homeID); !errors.Is(err, ErrDuplicateReceipt) {
+		t.Fatalf("error is %v, expected %v", err, ErrDuplicateReceipt)
+	}
+}
+
+func TestSearchContactsFewLedgersAndShowsTheirEvidence(t *testing.T) {
+	t.Parallel()
+	network := startHomeNetwork(t, 3*panelSize)
+	c := network.client
+	c.activeGracePeriod, c.recordGracePeriod = hangTimeout, hangTimeout
+	view := network.newConfirmedView(1, sourceLedger, destinationLedger)
+	declaration := proof.Declaration{Network: c.Network(), Ledger: destinationLedger, Reason: "test"}
+	declaration.Sign(network.authority)
+	witness, script := c.listPanel().Subtract(view.Label.Ledgers()).First(), newHomeScript(label.Set{}, view, view)
+	script.exchange = func(replica proof.ReplicaID, _ *api.RequestBatch, response *api.ResponseBatch) error {
+		if replica.Ledger == witness {
+			response.FaultyLedgers = []byte{byte(destinationLedger)}
+		}
+		return nil
+	}
+	script.query = func(proof.ReplicaID, *api.Query) []byte {
+		return encodeQuery(auditquery.Fault{Kind: declaration.RequestKind(), Payload: declaration.AppendTo(nil)})
+	}
+	network.setScript(script)
+	c.RefreshManifest(newContext(t, hangTimeout))
+	if found := network.findVerifiedReceipt(t); found.TaintedBy != label.NewSet(destinationLedger) {
+		t.Errorf("receipt is tainted by %v, expected %d", found.TaintedBy, destinationLedger)
+	}
+	if count := len(c.listSessions()); count > panelSize+2 {
+		t.Errorf("the client has connected to %d ledgers, expected at most %d", count, panelSize+2)
+	}
+}
+
+func TestSearchDoesNotAwaitASilentLedger(t *testing.T) {
+	t.Parallel()
+	network := startHomeNetwork(t, 3)
+	network.client.recordGracePeriod = hangTimeout // A search that waits for that period fails.
+	view := network.newConfirmedView(1, sourceLedger, destinationLedger)
+	var pause sync.RWMutex
+	pause.Lock()
+	defer pause.Unlock()
+	script := newHomeScript(label.Set{}, view, view)
+	script.exchange = func(replica proof.ReplicaID, _ *api.RequestBatch, _ *api.ResponseBatch) error {
+		if replica.Ledger == thirdLedger {
+			pause.RLock()
+			defer pause.RUnlock()
+		}
+		return nil
+	}
+	network.setScript(script)
+	network.findVerifiedReceipt(t)
+	network.client.activeGracePeriod = hangTimeout // Only the first search may wait for that one.
+	if found := network.findVerifiedReceipt(t); !found.Unavailable.Contains(thirdLedger) {
+		t.Fatalf("unavailable ledgers are %v, expected %d", found.Unavailable, thirdLedger)
+	}
+}
