@@ -67,5 +67,8 @@ func computeItemOutputs(id receipt.OrderID, order *receipt.Order, itemIndex int,
 		item = receipt.NewMerge(inputs, item.Owner)
 	}
 	outputs, _ := receipt.ApplyItem(nil, id, &order.Header, itemIndex, &item, inputs)
+	if item.Type == receipt.Merge && len(outputs) > 0 { // Its home follows from the signed item.
+		outputs[0].ID = order.Items[itemIndex].DeriveOutputID(id, &order.Header, receipt.Position{Item: itemIndex})
+	}
 	return outputs
 }
