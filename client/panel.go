@@ -60,7 +60,8 @@ func callPanel[T any](ctx context.Context, c *Client, minAnswerCount int, call f
 				continue
 			}
 			unavailable.Remove(response.ledger)
-			if answers = append(answers, response); len(answers) == minAnswerCount {
+			answers = append(answers, response)
+			if len(answers) == minAnswerCount {
 				gracePeriod = time.After(c.activeGracePeriod)
 			}
 		}

@@ -24,9 +24,10 @@ func (id ID) ReplaceHome(issuer label.LedgerID) ID {
 // the order orderID. Its home is the output's first issuer.
 func (i *Item) DeriveOutputID(orderID OrderID, header *OrderHeader, position Position) ID {
 	var backing Backing
-	if i.Type == Split {
+	switch i.Type {
+	case Split:
 		backing = i.Outputs[position.Index].Backing
-	} else if i.Type == Merge {
+	case Merge:
 		reader := codec.NewReader(append(make([]byte, 0, 128), i.mergedShares...))
 		backing = make(Backing, 0, 16)
 		backing.decode(&reader)

@@ -66,12 +66,20 @@ function createWarrantSection({ warrant, indivisible }) {
 }
 
 /** @param {Receipt} receipt @returns {Content} */
-function createSearchNotice({ controller_unverified: isUnverified, taint_unverified: isTaintUnverified, unavailable_ledgers: unavailable }) {
+function createSearchNotice({
+  controller_unverified: isUnverified,
+  taint_unverified: isTaintUnverified,
+  unavailable_ledgers: unavailable,
+}) {
   if (!unavailable) {
     return isUnverified ? createNotice("This record is forged.", "bad", "The ledger that its ID names is not among its issuers.") : "";
   }
   if (isUnverified) {
-    return createNotice(`Unverified: ${describeOutage(unavailable)}`, "warning", "If this record is forged, the real receipt may be there.");
+    return createNotice(
+      `Unverified: ${describeOutage(unavailable)}`,
+      "warning",
+      "If this record is forged, the real receipt may be there.",
+    );
   }
   return isTaintUnverified
     ? createNotice(describeOutage(unavailable), "warning", "The taint is therefore unverified.")

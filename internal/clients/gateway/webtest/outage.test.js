@@ -42,6 +42,21 @@ test("Holdings follows the loss and the return of a quorum", async () => {
   await tab.waitForText("2 receipts");
 });
 
+test("a receipt's page names an unrelated ledger that is down, without a warning", async () => {
+  const id = network.runCommand("holdings", "alice", "--ledger", "0").receipts[0].id;
+  /** @type {{ledger: number, pid: number}[]} */
+  const replicas = network.runCommand("devnet", "status").replicas;
+  const paused = replicas.filter((replica) => replica.ledger === 2);
+  try {
+    for (const { pid } of paused) process.kill(pid, "SIGSTOP");
+    await tab.openPage(`receipt/${id}`);
+    await tab.waitForText("This receipt does not depend on that.");
+    assert.doesNotMatch(await tab.page.locator("main").innerText(), /unverified/i);
+  } finally {
+    for (const { pid } of paused) process.kill(pid, "SIGCONT");
+  }
+});
+
 test("Holdings replaces rows whose totals are unchanged", async () => {
   const mocked = new ConsoleTab(await browser.newPage(), network, "auditor", "desktop");
   /** @type {HoldingsPage} */
@@ -101,19 +116,4 @@ test("Network shows no rate for idle ledgers after a retirement", async () => {
     .locator('[data-column="Requests/s"]', { hasText: /^0\.0$/ })
     .nth(2)
     .waitFor();
-});
-
-test("a receipt's page names an unrelated ledger that is down, without a warning", async () => {
-  const id = issueWarrant(0, "W-3");
-  /** @type {{ledger: number, pid: number}[]} */
-  const replicas = network.runCommand("devnet", "status").replicas;
-  const paused = replicas.filter((replica) => replica.ledger === 2);
-  try {
-    for (const { pid } of paused) process.kill(pid, "SIGSTOP");
-    await tab.searchFor(id);
-    await tab.waitForText("This receipt does not depend on that.");
-    assert.equal(await tab.page.locator("main").getByText(/unverified/i).count(), 0);
-  } finally {
-    for (const { pid } of paused) process.kill(pid, "SIGCONT");
-  }
 });
