@@ -43,7 +43,7 @@ test("Holdings follows the loss and the return of a quorum", async () => {
 });
 
 test("a receipt's page names an unrelated ledger that is down, without a warning", async () => {
-  const id = network.runCommand("holdings", "alice", "--ledger", "0").receipts[0].id;
+  const id = network.runCommand("holdings", "--owner", "alice", "--ledger", "0").receipts[0].id;
   /** @type {{ledger: number, pid: number}[]} */
   const replicas = network.runCommand("devnet", "status").replicas;
   const paused = replicas.filter((replica) => replica.ledger === 2);
