@@ -24,13 +24,66 @@ func (c *Client) BuildCancel(order *Request, signer receipt.PublicKey, options O
 
 // Cancel asks the destination to refuse order, and waits for the outcome of order like Watch: Refused with
 // message.ReasonCancelled, or the outcome that it had before. order needs no signatures, and need not have been submitted.
+// An account needs its threshold, from the members of its AccountSigner and those who have called SignCancellation.
 func (c *Client) Cancel(ctx context.Context, order *Request, signer Signer) (Outcome, error) {
 	cancellation, err := c.BuildCancel(order, signer.PublicKey(), Options{})
 	if err != nil {
 		return Outcome{OrderID: order.ID}, err
 	}
-	cancellation.Sign(signer)
+	if order.GetCancelSignature(signer.PublicKey()) != nil {
+		cancellation = order.buildSharedCancellation(c.Network(), signer.PublicKey())
+	}
+	if err := cancellation.SignContext(ctx, signer); err != nil {
+		return Outcome{OrderID: order.ID}, err
+	}
+	if signed := cancellation.GetAccountSignature(cancellation.Signer); signed != nil && signed.CountMissing() > 0 {
+		return Outcome{OrderID: order.ID}, fmt.Errorf("%w: to cancel order %v, %s", ErrPermissionDenied, order.ID, describeMissingMembers(signed))
+	}
 	return c.SubmitCancel(ctx, order, cancellation)
+}
+
+// SignCancellation adds members' signatures on the cancellation of r, an order that their account must sign. An order
+// file keeps them, so members who are elsewhere can reach the threshold for Cancel. It does not sign r itself.
+func (r *Request) SignCancellation(ctx context.Context, network receipt.NetworkID, signer *AccountSigner) error {
+	if !r.Order.HasSigner(signer.key) {
+		return fmt.Errorf("%w: account %v is not a signer of order %v", ErrInvalidRequest, signer.key.Address(), r.ID)
+	}
+	cancellation := r.buildSharedCancellation(network, signer.key)
+	err := cancellation.SignContext(ctx, signer)
+	others := slices.DeleteFunc(slices.Clone(r.cancelSignatures), func(signed message.OwnerSignature) bool { return signed.Owner == signer.key })
+	r.cancelSignatures = slices.Concat(others, cancellation.Signatures)
+	return err
+}
+
+// GetCancelSignature is GetAccountSignature for the signatures of SignCancellation.
+func (r *Request) GetCancelSignature(key receipt.PublicKey) *message.AccountSignature {
+	if index := message.FindSignature(r.cancelSignatures, &key); index >= 0 {
+		return r.cancelSignatures[index].Account
+	}
+	return nil
+}
+
+// buildSharedCancellation returns the cancellation that every member of an account derives from r, with their signatures so far.
+func (r *Request) buildSharedCancellation(network receipt.NetworkID, account receipt.PublicKey) *Request {
+	header := &r.Order.Header
+	cancellation := NewRequest(network, message.Request{Kind: message.RequestCancel, Ledger: header.Destination, Deadline: header.Deadline, CancelledOrder: r.Order, Signer: account})
+	if signed := r.GetCancelSignature(account); signed != nil {
+		cancellation.addSignature(message.OwnerSignature{Owner: account, Account: signed})
+	}
+	return cancellation
+}
+
+func (r *Request) addVerifiedCancelSignatures(network receipt.NetworkID, signatures []message.OwnerSignature) error {
+	for _, signed := range signatures {
+		if signed.Account == nil || !r.Order.HasSigner(signed.Owner) || r.GetCancelSignature(signed.Owner) != nil {
+			return fmt.Errorf("cancel_signatures: %v is repeated, or is not an account that signs order %v", signed.Owner.Address(), r.ID)
+		}
+		if err := r.buildSharedCancellation(network, signed.Owner).addVerifiedSignatures([]message.OwnerSignature{signed}); err != nil {
+			return fmt.Errorf("cancel_signatures: %w", err)
+		}
+		r.cancelSignatures = append(r.cancelSignatures, signed)
+	}
+	return nil
 }
 
 // CancelByID is Cancel for an order that a ledger has received. If none has, its result is that of GetOutcome.

@@ -245,7 +245,11 @@ func (c *Client) readLedgerFeed(ctx context.Context, owner Owner, ledger label.L
 
 // readFeedRange returns the first page of owner's events after seenHeight, up to and including height.
 func (c *Client) readFeedRange(ctx context.Context, owner Owner, ledger label.LedgerID, seenHeight, height uint64) (FeedPage, error) {
-	query := api.FeedQuery{OwnerAccess: c.proveAccess(owner, ledger), FromHeight: seenHeight + 1, ToHeight: height, AsHolder: owner.AsHolder}
+	access, err := c.proveAccess(ctx, owner, ledger)
+	if err != nil {
+		return FeedPage{}, err
+	}
+	query := api.FeedQuery{OwnerAccess: access, FromHeight: seenHeight + 1, ToHeight: height, AsHolder: owner.AsHolder}
 	answer, err := c.QueryMatching(ctx, ledger, api.QueryFeed, encodeQuery(query))
 	if err != nil {
 		return FeedPage{}, err

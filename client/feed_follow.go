@@ -33,7 +33,7 @@ func (c *Client) WaitForFeed(ctx context.Context, owner Owner, ledgers label.Set
 	page, err := c.ResumeFeed(ctx, owner, ledgers, position, limit)
 	for err == nil && len(page.Events) == 0 && !page.HasMore && waitContext.Err() == nil {
 		var follower *following.Follower
-		follower, err = c.followOwner(owner, ledgers, position.Heights)
+		follower, err = c.followOwner(ctx, owner, ledgers, position.Heights)
 		if err != nil {
 			break
 		}
@@ -86,7 +86,7 @@ func (c *Client) readChangedFeeds(ctx context.Context, owner Owner, ledgers labe
 		c.readLedgerFeeds(ctx, owner, ledgers, page)
 		return nil
 	}
-	follower, err := c.followOwner(owner, ledgers, page.Next)
+	follower, err := c.followOwner(ctx, owner, ledgers, page.Next)
 	if err != nil {
 		return err
 	}
@@ -118,16 +118,16 @@ func (c *Client) canFollow(owner Owner, ledgers label.Set) bool {
 	}
 }
 
-func (c *Client) followOwner(owner Owner, ledgers label.Set, cursor FeedCursor) (*following.Follower, error) {
+func (c *Client) followOwner(ctx context.Context, owner Owner, ledgers label.Set, cursor FeedCursor) (*following.Follower, error) {
 	followed := following.Owner{PublicKey: owner.PublicKey, CertificateKey: c.identity.Load().subject.PublicKey}
 	if owner.Signer != nil {
 		followed.Sign = func(access *api.FollowedOwner) (receipt.Signature, error) {
-			digest := access.Digest(c.Network())
-			signature := owner.Signer.Sign(digest)
-			if !ed25519.Verify(owner.PublicKey[:], digest[:], signature[:]) {
+			computeDigest := func() [32]byte { return access.Digest(c.Network()) }
+			signature, err := signAccess(ctx, owner.Signer, &access.Membership, computeDigest)
+			if signer, digest := access.GetSigner(owner.PublicKey), computeDigest(); err == nil && !ed25519.Verify(signer[:], digest[:], signature[:]) {
 				return signature, fmt.Errorf("%w: the Signer of owner %v returned an invalid signature", ErrPermissionDenied, owner.PublicKey)
 			}
-			return signature, nil
+			return signature, err
 		}
 	}
 	follower, err := c.feedWatcher.FollowOwner(followed, ledgers, cursor)

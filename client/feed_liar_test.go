@@ -99,7 +99,7 @@ func TestCursorThatCannotAdvanceEndsTheWait(t *testing.T) {
 		}
 		return encodeQuery(result)
 	}})
-	follower, err := network.client.followOwner(owner, ledgers, FeedCursor{})
+	follower, err := network.client.followOwner(t.Context(), owner, ledgers, FeedCursor{})
 	requireNoError(t, err)
 	changed, advanced := network.client.waitForChange(newContext(t, hangTimeout), follower, ledgers, FeedCursor{})
 	if changed != ledgers {

@@ -56,7 +56,7 @@ func TestWaitingReaderAdvancesItsCursor(t *testing.T) {
 		return encodeQuery(api.ActivityResult{Height: 100})
 	}})
 	ledgers, cursor := label.NewSet(sourceLedger), FeedCursor{}
-	follower, err := network.client.followOwner(owner, ledgers, cursor)
+	follower, err := network.client.followOwner(t.Context(), owner, ledgers, cursor)
 	requireNoError(t, err)
 	for ctx := newContext(t, hangTimeout); ctx.Err() == nil; {
 		if _, advanced := network.client.waitForChange(newContext(t, 2*cursorAdvanceInterval), follower, ledgers, cursor); advanced[sourceLedger] == 100 {

@@ -120,7 +120,9 @@ func (f *ownerFreezer) suspendOwner(ctx context.Context, ledgers label.Set) erro
 	var requests []*Request
 	for ledger := range ledgers.All() {
 		request := f.client.buildRequest(message.Request{Kind: message.RequestSuspendOwner, Ledger: ledger, Owner: f.owner}, f.options)
-		request.SignAsOperator(f.authority)
+		if err := request.SignAsOperatorContext(ctx, f.authority); err != nil {
+			return err
+		}
 		requests = append(requests, request)
 	}
 	submissions := f.client.SubmitAll(ctx, requests)
@@ -210,7 +212,9 @@ func (f *ownerFreezer) freezeStates(ctx context.Context, statesByIssuers map[lab
 		requests = append(requests, built...)
 	}
 	for _, request := range requests {
-		request.Sign(f.authority)
+		if err := request.SignContext(ctx, f.authority); err != nil {
+			return err
+		}
 	}
 	submissions := f.client.SubmitAll(ctx, requests)
 	f.mutex.Lock()
@@ -246,7 +250,9 @@ func (f *ownerFreezer) splitByIssuer(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		request.Sign(f.authority)
+		if err := request.SignContext(ctx, f.authority); err != nil {
+			return err
+		}
 		requests, target.needsSplit = append(requests, request), false
 	}
 	submissions := f.client.SubmitAll(ctx, requests)

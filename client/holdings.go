@@ -20,11 +20,11 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// ownerAccessLifetime is how long a replica accepts an owner's signature on a query.
-const ownerAccessLifetime = 10 * time.Minute
+// A replica accepts an owner's signature on a query for ownerAccessLifetime, and for up to ownerAccessStep more.
+const ownerAccessLifetime, ownerAccessStep = 10 * time.Minute, 5 * time.Minute
 
 // Owner selects whose receipts to list or follow. An auditor, or an operator on
-// its own ledger, needs no Signer; every other client must hold the owner's key.
+// its own ledger, needs no Signer; every other client must hold the owner's key, or that of a member of an account.
 type Owner struct {
 	PublicKey receipt.PublicKey
 	Signer    Signer
@@ -39,13 +39,14 @@ func (o *Owner) selectsState(state *receipt.State) bool {
 	return state.Owner == o.PublicKey
 }
 
-func (c *Client) proveAccess(owner Owner, ledger label.LedgerID) api.OwnerAccess {
-	access := api.OwnerAccess{Owner: owner.PublicKey}
+func (c *Client) proveAccess(ctx context.Context, owner Owner, ledger label.LedgerID) (access api.OwnerAccess, err error) {
+	access.Owner = owner.PublicKey
 	if owner.Signer != nil {
-		access.Expiry = receipt.NewTimestamp(time.Now().Add(ownerAccessLifetime))
-		access.Signature = owner.Signer.Sign(access.Digest(c.Network(), ledger))
+		// Queries within one step have the same digest, which a remote signer signs once.
+		access.Expiry = receipt.NewTimestamp(time.Now().Truncate(ownerAccessStep).Add(ownerAccessStep + ownerAccessLifetime))
+		access.Signature, err = signAccess(ctx, owner.Signer, &access.Membership, func() [32]byte { return access.Digest(c.Network(), ledger) })
 	}
-	return access
+	return access, err
 }
 
 // ListVisibleLedgers returns the ledgers on which to list or follow owner by default:
@@ -141,7 +142,11 @@ func (s holdingsSource) ReadEvents(ctx context.Context, ledger label.LedgerID, a
 }
 
 func (s holdingsSource) ScanRange(ctx context.Context, ledger label.LedgerID, minHeight uint64, rangeIndex uint32, visit func(*message.ReceiptView)) (bool, error) {
-	query := api.HoldingsQuery{OwnerAccess: s.proveAccess(s.owner, ledger), RangeIndex: rangeIndex, MinHeight: minHeight, AsHolder: s.owner.AsHolder, Window: s.window.IDWindow}
+	access, err := s.proveAccess(ctx, s.owner, ledger)
+	if err != nil {
+		return false, err
+	}
+	query := api.HoldingsQuery{OwnerAccess: access, RangeIndex: rangeIndex, MinHeight: minHeight, AsHolder: s.owner.AsHolder, Window: s.window.IDWindow}
 	ids, honestCount, isLastRange, err := s.listCandidates(ctx, ledger, query)
 	if err == nil {
 		err = s.window.AddReceipts(ctx, ledger, honestCount)

@@ -16,6 +16,8 @@ type ledgerErrors map[label.LedgerID]error
 func (c *Client) selectFatalError(owner Owner, errs ledgerErrors, isTotal bool, fatalKinds ...error) error {
 	for ledger, err := range errs {
 		switch {
+		case errors.Is(err, ErrSignerFailed):
+			return err
 		case errors.Is(err, ErrUnavailable):
 		case errors.Is(err, ErrClosed) || errors.Is(err, ErrLedgerRetired) || !c.canFollow(owner, label.NewSet(ledger)):
 			return err

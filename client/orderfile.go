@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
-	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/common/strictjson"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -29,6 +28,8 @@ type orderFile struct {
 	Order       []byte                   `json:"order"`
 	InputStates []receipt.State          `json:"input_states"`
 	Signatures  []message.OwnerSignature `json:"signatures"`
+	// CancelSignatures are those of Request.SignCancellation.
+	CancelSignatures []message.OwnerSignature `json:"cancel_signatures,omitempty"`
 	// IsSearchUnverified is that of the Request. No signature covers it.
 	IsSearchUnverified bool `json:"controller_unverified,omitempty"`
 }
@@ -40,9 +41,16 @@ func EncodeOrderFile(network receipt.NetworkID, request *Request) ([]byte, error
 	if err := request.checkFileContent(network); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	file := orderFile{Network: network, InputStates: request.InputStates, Signatures: request.listSignatures(), IsSearchUnverified: request.IsSearchUnverified}
+	if err := request.getSigningError(); err != nil {
+		return nil, err
+	}
+	file := orderFile{
+		Network: network, InputStates: request.InputStates, Signatures: request.listSignatures(),
+		CancelSignatures: request.cancelSignatures, IsSearchUnverified: request.IsSearchUnverified,
+	}
 	if request.Kind == message.RequestRedeem {
 		unsigned := request.Request
+		unsigned.Signatures = nil
 		unsigned.OwnerSignature, unsigned.HolderSignature, unsigned.OperatorSignature = receipt.Signature{}, receipt.Signature{}, receipt.Signature{}
 		file.Format, file.Order = redemptionFileFormat, unsigned.AppendTo(nil)
 	} else {
@@ -109,7 +117,7 @@ func parseOrderFile(manifest *proof.Manifest, encoded []byte) (*Request, error) 
 	if err := checkFileKeys[orderFile](encoded); err != nil {
 		return nil, err
 	}
-	return request, request.addVerifiedSignatures(file.Signatures)
+	return request, cmp.Or(request.addVerifiedSignatures(file.Signatures), request.addVerifiedCancelSignatures(manifest.Network, file.CancelSignatures))
 }
 
 func (f *orderFile) decodeContent() (message.Request, error) {
@@ -119,7 +127,7 @@ func (f *orderFile) decodeContent() (message.Request, error) {
 		return message.Request{Kind: message.RequestOrder, Order: order}, err
 	case redemptionFileFormat:
 		content, err := message.ParseRequest(f.Order)
-		isSigned := cmp.Or(content.OwnerSignature, content.HolderSignature, content.OperatorSignature) != receipt.Signature{}
+		isSigned := cmp.Or(content.OwnerSignature, content.HolderSignature, content.OperatorSignature) != receipt.Signature{} || len(content.Signatures) > 0
 		if err == nil && (content.Kind != message.RequestRedeem || isSigned) {
 			err = fmt.Errorf("order is a request of kind %v, expected an unsigned redemption", content.Kind)
 		}
@@ -152,15 +160,50 @@ func (r *Request) checkFileContent(network receipt.NetworkID) error {
 	return nil
 }
 
+// addVerifiedSignatures adds all of signatures, which come from an untrusted party, or none.
 func (r *Request) addVerifiedSignatures(signatures []message.OwnerSignature) error {
-	verifier, missing := signature.NewVerifier(), r.ListMissingSigners()
+	isMissing := map[receipt.PublicKey]bool{}
+	for _, signer := range r.ListMissingSigners() {
+		isMissing[signer] = true
+	}
+	newError := func(signer receipt.PublicKey) error {
+		return fmt.Errorf("signature of %v is repeated or is not a required signature on order %v", signer.Address(), r.ID)
+	}
+	var items []signing.Item
 	for _, signed := range signatures {
-		index := slices.Index(missing, signed.Owner)
-		if index < 0 || !signature.Verify(verifier, signing.Item{PublicKey: signed.Owner, Digest: r.ID, Signature: signed.Signature}) {
-			return fmt.Errorf("signature of %v is repeated or is not a required signature on order %v", signed.Owner.Address(), r.ID)
+		if !isMissing[signed.Owner] {
+			return newError(signed.Owner)
 		}
-		missing = slices.Delete(missing, index, index+1)
+		if err := checkAccountSignature(&signed); err != nil {
+			return fmt.Errorf("signature of %v: %w", signed.Owner.Address(), err)
+		}
+		isMissing[signed.Owner], items = false, signed.AppendBoundItems(items, &r.ID)
+	}
+	valid := make([]bool, len(items))
+	getSharedVerifier().VerifyBatch(items, valid)
+	if index := slices.Index(valid, false); index >= 0 {
+		return newError(items[index].PublicKey)
+	}
+	for _, signed := range signatures {
 		r.addSignature(signed)
+	}
+	return nil
+}
+
+// checkAccountSignature checks what the decoding of a request does, but allows any number of members' signatures.
+func checkAccountSignature(signed *message.OwnerSignature) error {
+	account := signed.Account
+	if account == nil {
+		return nil
+	}
+	if err := account.CheckStructure(); err != nil {
+		return err
+	}
+	switch key := account.ComputeKey(); {
+	case key != signed.Owner || signed.Signature != receipt.Signature{}:
+		return fmt.Errorf("it has the definition of account %v, expected that of its owner, and no signature of its own", key.Address())
+	case !slices.Equal(account.Merge().Signatures, account.Signatures):
+		return errors.New("its signatures are not those of distinct members, in the order of the members")
 	}
 	return nil
 }

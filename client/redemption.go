@@ -70,8 +70,8 @@ func (c *Client) fetchRedemptionProof(ctx context.Context, outcome *Outcome) ([]
 	var request *Request
 	err := c.Query(ctx, issuer, api.QueryRequest, outcome.OrderID[:], func(answer []byte) error {
 		content, err := message.ParseRequest(answer)
-		signatures := (&Request{Request: content}).listRedemptionSigners()
-		content.OwnerSignature, content.HolderSignature = receipt.Signature{}, receipt.Signature{}
+		signatures := (&Request{Request: content}).listFixedSigners()
+		content.OwnerSignature, content.HolderSignature, content.Signatures = receipt.Signature{}, receipt.Signature{}, nil
 		request = NewRequest(c.Network(), content)
 		if err != nil || request.ID != outcome.OrderID || request.addVerifiedSignatures(signatures) != nil {
 			return fmt.Errorf("%w: a replica of ledger %d returned another request than the signed redemption %v", ErrNotFound, issuer, outcome.OrderID)

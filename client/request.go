@@ -3,7 +3,6 @@ package client
 import (
 	"crypto/ed25519"
 
-	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -11,7 +10,7 @@ import (
 	"github.com/tevora-clearing/tessera/signing"
 )
 
-// Signer signs 32-byte digests with one Ed25519 key, which may be in hardware.
+// Signer signs 32-byte digests with one Ed25519 key. See also NewRemoteSigner and NewAccountSigner.
 type Signer = signing.Signer
 
 // NewSigner returns the Signer of key.
@@ -44,6 +43,10 @@ type Request struct {
 	isHeaderOnly bool
 	// buildError is the error of a Build method that returns none.
 	buildError error
+	// signingError is the last failure of Sign or SignAsOperator.
+	signingError error
+	// cancelSignatures are those that SignCancellation has added to an order.
+	cancelSignatures []message.OwnerSignature
 	// hasUncheckedNumbers makes Submit call CheckWarrantNumbers first.
 	hasUncheckedNumbers bool
 	// operatorKey is the second signer of a redemption. Nil means unknown.
@@ -87,9 +90,6 @@ func NewOrder(network receipt.NetworkID, order receipt.Order, inputStates []rece
 	return request
 }
 
-// SignAsOperator adds the signature of the operator of the request's ledger.
-func (r *Request) SignAsOperator(operator Signer) { r.OperatorSignature = operator.Sign(r.ID) }
-
 // HasFastMode reports whether r is an order whose header lets a caller set Fast. That of an earlier release does not.
 func (r *Request) HasFastMode() bool {
 	return r.Kind == message.RequestOrder && r.Order.Header.Mode == receipt.ModeFast && r.Order.Header.NamesIssuers()
@@ -114,13 +114,4 @@ func (r *Request) listLedgers() label.Set {
 	sources, decider := r.getRoute()
 	sources.Add(decider)
 	return sources
-}
-
-// LoadSigner returns the Signer of publicKey from the keys of a profile directory.
-func LoadSigner(profileDirectory string, publicKey receipt.PublicKey) (Signer, error) {
-	named, err := identity.Profile{Directory: profileDirectory}.FindKey(publicKey)
-	if err != nil {
-		return nil, err
-	}
-	return NewSigner(named.Key), nil
 }

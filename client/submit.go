@@ -29,6 +29,10 @@ func (c *Client) SubmitAsync(ctx context.Context, request *Request, done func(Ou
 		done(Outcome{OrderID: request.ID}, fmt.Errorf("%w: %w", ErrInvalidRequest, err))
 		return
 	}
+	if err := request.checkSigningIsComplete(); err != nil {
+		done(Outcome{OrderID: request.ID}, err)
+		return
+	}
 	if request.hasUncheckedNumbers {
 		c.submitAfterNumberCheck(ctx, request, done)
 		return

@@ -133,7 +133,8 @@ func (c *Client) addSignedOrder(request *Request, source label.LedgerID, content
 	if request.Kind == 0 || !content.Order.IsAbbreviated() {
 		request.Kind, request.Order = content.Kind, content.Order
 	}
-	for index := range content.Signatures {
+	isAllValid := request.addVerifiedSignatures(content.Signatures) == nil
+	for index := 0; !isAllValid && index < len(content.Signatures); index++ {
 		_ = request.addVerifiedSignatures(content.Signatures[index : index+1]) // A source checks only those for its own inputs.
 	}
 	for _, input := range request.Order.Inputs {

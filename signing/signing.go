@@ -3,6 +3,8 @@
 // a hardware module.
 package signing
 
+import "context"
+
 // Item is one signature to verify.
 type Item struct {
 	PublicKey [32]byte
@@ -22,4 +24,11 @@ type Verifier interface {
 type Signer interface {
 	PublicKey() [32]byte
 	Sign(digest [32]byte) [64]byte
+}
+
+// FallibleSigner is a Signer that can fail or be slow, such as one in another process.
+type FallibleSigner interface {
+	Signer
+	// SignContext is Sign, but should return when ctx ends.
+	SignContext(ctx context.Context, digest [32]byte) ([64]byte, error)
 }

@@ -218,12 +218,14 @@ func (e *Endorser) submitRequest(ctx context.Context, controller label.LedgerID,
 		return retryable.Failures
 	}
 	operator, err := e.FindOperator(controller) // The permission to sign can have ended during the search.
+	request := e.Client.BuildEndorse(controller, keys, e.Options)
+	if err == nil {
+		err = request.SignAsOperatorContext(ctx, operator)
+	}
 	if err != nil {
 		result.addFailures(client.Refused, err.Error(), ids...)
 		return retryable.Failures
 	}
-	request := e.Client.BuildEndorse(controller, keys, e.Options)
-	request.SignAsOperator(operator)
 	outcome, err := e.Client.Submit(ctx, request)
 	switch {
 	case err != nil:

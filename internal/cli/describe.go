@@ -9,7 +9,6 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/clients/termsform"
-	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/common/quote"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -25,13 +24,9 @@ type describer struct {
 func (env *environment) newDescriber(manifest *proof.Manifest) *describer {
 	keyNames := map[receipt.PublicKey]string{}
 	// Without names, owners appear as addresses.
-	contacts, _ := env.getProfile().ListContacts()
-	keys, _ := env.getProfile().ListKeys()
-	for _, contact := range contacts {
-		keyNames[contact.PublicKey] = contact.Name
-	}
-	for _, named := range keys {
-		keyNames[identity.GetPublicKey(named.Key)] = named.Name
+	owners, _ := env.getProfile().ListNames()
+	for _, owner := range owners {
+		keyNames[owner.PublicKey] = owner.Name
 	}
 	return &describer{manifest: manifest, keyNames: keyNames}
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tevora-clearing/tessera/internal/clients/gateway"
-	"github.com/tevora-clearing/tessera/internal/common/identity"
+	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 )
 
 func newTokenCommand(env *environment) *cobra.Command {
@@ -24,20 +24,21 @@ func newTokenCreateCommand(env *environment) *cobra.Command {
 		Use: "create NAME", Short: "Create a token and print it once", Args: cobra.ExactArgs(1),
 		Example: "  tessera gateway token create copper-desk --keys alice,bob\n  tessera gateway token create dashboard --read-only",
 	}
-	keyNames := command.Flags().StringSlice("keys", nil, "`names` of the only keys that the token may sign with, list and follow")
+	keyNames := command.Flags().StringSlice("keys", nil, "`names` of the only keys or accounts that the token may sign with, list and follow")
 	isReadOnly := command.Flags().Bool("read-only", false, "deny everything that signs or submits")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		if len(*keyNames) == 0 && !*isReadOnly {
 			return newUsageError("expected --keys with at least one name, or --read-only")
 		}
 		profile := env.getProfile()
+		keys := wallet.Wallet{Profile: profile}
 		description := gateway.LimitedToken{Name: arguments[0], TokenLimits: gateway.TokenLimits{IsReadOnly: *isReadOnly}}
 		for _, name := range *keyNames {
-			key, err := profile.LoadKey(name)
+			key, err := keys.FindOwnKey(name)
 			if err != nil {
 				return err
 			}
-			description.Keys = append(description.Keys, identity.GetPublicKey(key))
+			description.Keys = append(description.Keys, key)
 		}
 		token, err := gateway.NewTokenStore(profile).CreateToken(description)
 		if err != nil {

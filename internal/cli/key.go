@@ -14,20 +14,20 @@ func init() { registerCommand(newKeyCommand) }
 
 func newKeyCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{Use: "key", Short: "Manage the signing keys of the profile"}
-	command.AddCommand(&cobra.Command{
+	command.AddCommand(newRemoteKeyCommand(env), &cobra.Command{
 		Use: "create NAME", Short: "Generate a key; an existing one is never replaced", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
 			key, err := env.getProfile().CreateKey(arguments[0])
 			if err != nil {
 				return err
 			}
-			result := display.NewKeys(identity.NamedKey{Name: arguments[0], Key: key})[0]
+			result := display.NewKey(arguments[0], identity.GetPublicKey(key))
 			return env.printResult(result, func(output io.Writer) { writeKeys(output, result) })
 		},
 	}, &cobra.Command{
 		Use: "list", Short: "List the names and addresses", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			keys, err := env.getProfile().ListKeys()
+			keys, err := env.getProfile().ListPublicKeys()
 			if err != nil {
 				return err
 			}

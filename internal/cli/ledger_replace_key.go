@@ -66,7 +66,9 @@ func replaceReplicaKey(ctx context.Context, s *session, id proof.ReplicaID, newK
 	request := client.NewRequest(s.client.Network(), message.Request{
 		Kind: message.RequestChangeReplicaKeys, Ledger: id.Ledger, Deadline: getDefaultDeadline(), Epoch: epoch + 1, Keys: keys,
 	})
-	request.SignAsOperator(operator)
+	if err := request.SignAsOperatorContext(ctx, operator); err != nil {
+		return err
+	}
 	outcome, err := s.client.Submit(ctx, request)
 	if err != nil {
 		return err

@@ -80,22 +80,27 @@ func newOrderShowCommand(env *environment) *cobra.Command {
 }
 
 func newOrderSignCommand(env *environment) *cobra.Command {
-	command := &cobra.Command{Use: "sign FILE", Short: "Add the signature of an owner, a holder, an operator or the authority to an order file (offline)", Args: cobra.ExactArgs(1)}
-	keyName := command.Flags().String("key", "", "key to sign with; a sale needs it if the profile has several keys")
+	command := &cobra.Command{Use: "sign FILE", Short: "Add the signature of an owner, a holder, a member, an operator or the authority to an order file (offline)", Args: cobra.ExactArgs(1)}
+	keyName := command.Flags().String("key", "", "key or account to sign with; a sale needs it if the profile has several keys")
 	path := command.Flags().String("output", "", "file to write (default: FILE)")
 	isConfirmed := command.Flags().BoolP("yes", "y", false, "do not ask for confirmation")
-	command.RunE = func(_ *cobra.Command, arguments []string) error {
+	isCancellation := command.Flags().Bool("cancel", false, "sign the order's cancellation instead, as a member of an account; 'order cancel FILE' sends it")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
 		manifest, request, err := env.loadOrder(arguments[0])
 		if err != nil {
 			return err
 		}
+		keys := wallet.Wallet{Profile: env.getProfile()}
+		sign, question := keys.SignDraft, "Sign this order?"
+		if *isCancellation {
+			sign, question = keys.SignCancellation, "Sign the cancellation of this order?"
+		}
 		if !*isConfirmed {
-			if err := env.confirmOrder(manifest, request); err != nil {
+			if err := env.confirmOrder(manifest, request, question); err != nil {
 				return err
 			}
 		}
-		keys := wallet.Wallet{Profile: env.getProfile()}
-		if err := keys.SignDraft(manifest, request, *keyName); err != nil {
+		if err := sign(command.Context(), manifest, request, *keyName); err != nil {
 			return err
 		}
 		return env.saveOrder(manifest, request, cmp.Or(*path, arguments[0]), durable.ReplaceFile)
@@ -111,7 +116,7 @@ func newOrderSubmitCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := wallet.CheckSignatures(request); err != nil {
+		if err := request.CheckSignatures(); err != nil {
 			return err
 		}
 		request.Fast = *isFast && request.HasFastMode()
@@ -148,12 +153,12 @@ func (env *environment) saveOrder(manifest *proof.Manifest, request *client.Requ
 	return env.printOrder(manifest, request)
 }
 
-func (env *environment) confirmOrder(manifest *proof.Manifest, request *client.Request) error {
+func (env *environment) confirmOrder(manifest *proof.Manifest, request *client.Request, question string) error {
 	prompt := environment{directory: env.directory, stdout: env.stderr}
 	if err := prompt.printOrder(manifest, request); err != nil {
 		return err
 	}
-	fmt.Fprint(env.stderr, "\nSign this order? [y/N] ")
+	fmt.Fprintf(env.stderr, "\n%s [y/N] ", question)
 	answer, _ := bufio.NewReader(env.stdin).ReadString('\n') // An error leaves the answer "no".
 	answer = strings.ToLower(strings.TrimSpace(answer))
 	if answer != "y" && answer != "yes" {

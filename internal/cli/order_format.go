@@ -23,6 +23,24 @@ func describeMode(order *display.Order) string {
 	return order.Mode + " (it settles only once each issuer has reserved its inputs)"
 }
 
+func (d *describer) appendApprovals(rows [][]string, title string, approvals []display.Approval) [][]string {
+	for _, approval := range approvals {
+		status := "complete"
+		if approval.MissingCount > 0 {
+			status = fmt.Sprintf("%d more must sign", approval.MissingCount)
+		}
+		rows = append(rows, []string{title, fmt.Sprintf("%s (%d of %d): %s", d.describeOwner(approval.Address.PublicKey()), approval.Threshold, len(approval.Members), status)})
+		for _, member := range approval.Members {
+			status = "not signed"
+			if member.HasSigned {
+				status = "signed"
+			}
+			rows = append(rows, []string{"  " + status, d.describeOwner(member.Address.PublicKey())})
+		}
+	}
+	return rows
+}
+
 func (d *describer) writeOrder(output io.Writer, order *display.Order) {
 	rows := [][]string{{"Order", order.OrderID.String()}, {"Reference", order.Reference}, {"Deadline", order.Deadline.Format(time.RFC3339)}}
 	ledger, inputRole := d.manifest.DescribeLedger(order.Destination), "gives"
@@ -49,6 +67,7 @@ func (d *describer) writeOrder(output io.Writer, order *display.Order) {
 		}
 		rows = appendRows(rows, "Not signed by", name)
 	}
+	rows = d.appendApprovals(d.appendApprovals(rows, "Approval of", order.Approvals), "Cancellation by", order.CancelApprovals)
 	writeTable(output, nil, rows)
 	rows = nil
 	var terms []*receipt.Terms

@@ -110,7 +110,9 @@ func (c *setPolicyCommand) setPolicy(ctx context.Context, s *session, _ []string
 		policy.AcceptedSources = label.NewSet(sources...)
 	}
 	request := s.client.BuildSetPolicy(ledger, policy, c.options)
-	request.SignAsOperator(operator)
+	if err := request.SignAsOperatorContext(ctx, operator); err != nil {
+		return err
+	}
 	if err := s.submitRequest(ctx, request); err != nil {
 		return err
 	}

@@ -73,11 +73,11 @@ func (s *session) parseLedgers(names []string) (ledgers []label.LedgerID, err er
 }
 
 func (s *session) findOperatorSigner(ledger label.LedgerID) (client.Signer, error) {
-	operator, err := s.profile.FindKey(s.client.Manifest().Ledgers[ledger].OperatorKey)
+	operator, err := s.wallet.FindSigner(s.client.Manifest().Ledgers[ledger].OperatorKey)
 	if err != nil {
 		return nil, fmt.Errorf("this command needs the operator's key: %w", err)
 	}
-	return client.NewSigner(operator.Key), nil
+	return operator, nil
 }
 
 func (s *session) parseOwner(text string) (receipt.PublicKey, error) {

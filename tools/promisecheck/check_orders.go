@@ -77,6 +77,7 @@ func checkCalls(calls []call, facts networkFacts) report {
 	c.resolveIdempotencyKeys(calls)
 	c.checkCommits(calls)
 	c.checkSigners(calls)
+	c.checkThresholds(calls)
 	calls = c.checkRetirement(calls)
 	c.collectEvidence(calls)
 	c.collectPolicies(calls)

@@ -131,7 +131,7 @@ func (o *options) listExpectedRules() []rule {
 	expected := []rule{
 		ruleSingleControl, ruleCompleteLabel, ruleBoundedLabel, ruleFreshRead, ruleAtomicity, ruleProgress, ruleSearch, ruleFinalOutcome, ruleTaint,
 		ruleListing, ruleHistory, ruleFeed, ruleReconcile, ruleNoDispute, ruleOrderTerms, ruleUniqueWarrant, ruleIdempotency, ruleInterface,
-		ruleRegistration, ruleFastOrder, ruleCancellation, ruleSigners, ruleLock, ruleFreeze, ruleHolderSale,
+		ruleRegistration, ruleFastOrder, ruleCancellation, ruleSigners, ruleThreshold, ruleLock, ruleFreeze, ruleHolderSale,
 	}
 	keepsAllHistory := o.network.RetentionSize == 0
 	for optional, isEnabled := range map[rule]bool{

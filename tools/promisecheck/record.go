@@ -19,24 +19,25 @@ import (
 type callKind string
 
 const (
-	callSubmit    callKind = "submit"
-	callStatus    callKind = "status" // by order ID alone, as 'order status' asks
-	callCancel    callKind = "cancel" // its result is the outcome of the order
-	callKeyReuse  callKind = "key_reuse"
-	callRead      callKind = "read"
-	callClaims    callKind = "claims"  // a read with only the controller's claim of the taint
-	callFind      callKind = "find"    // on all ledgers, as 'show' asks
-	callEndorse   callKind = "endorse" // checked as a read, because it changes no state
-	callProof     callKind = "proof"
-	callHoldings  callKind = "holdings"
-	callExposure  callKind = "exposure"
-	callHistory   callKind = "history"
-	callFeed      callKind = "feed"
-	callEvidence  callKind = "evidence"
-	callRetire    callKind = "retire"
-	callSetPolicy callKind = "set_policy"
-	callGetPolicy callKind = "get_policy"
-	callReconcile callKind = "reconcile"
+	callSubmit         callKind = "submit"
+	callStatus         callKind = "status" // by order ID alone, as 'order status' asks
+	callBelowThreshold callKind = "below_threshold"
+	callCancel         callKind = "cancel" // its result is the outcome of the order
+	callKeyReuse       callKind = "key_reuse"
+	callRead           callKind = "read"
+	callClaims         callKind = "claims"  // a read with only the controller's claim of the taint
+	callFind           callKind = "find"    // on all ledgers, as 'show' asks
+	callEndorse        callKind = "endorse" // checked as a read, because it changes no state
+	callProof          callKind = "proof"
+	callHoldings       callKind = "holdings"
+	callExposure       callKind = "exposure"
+	callHistory        callKind = "history"
+	callFeed           callKind = "feed"
+	callEvidence       callKind = "evidence"
+	callRetire         callKind = "retire"
+	callSetPolicy      callKind = "set_policy"
+	callGetPolicy      callKind = "get_policy"
+	callReconcile      callKind = "reconcile"
 )
 
 type clientInterface string

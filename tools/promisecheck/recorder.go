@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	ownerCount = 3
+	ownerCount = 4
 	// recordedKind distinguishes the recorded receipts from those of the background load and of the lies.
 	recordedKind = "tin/RECORDED"
 	callTimeout  = 3 * time.Second
@@ -92,11 +92,11 @@ func openRecorder(ctx context.Context, networkDirectory string) (*recorder, erro
 		return nil, err
 	}
 	for ownerIndex := range ownerCount {
-		key, err := identity.Profile{Directory: directory}.CreateKey(formatOwnerName(ownerIndex))
+		owner, err := createOwner(identity.Profile{Directory: directory}, ownerIndex)
 		if err != nil {
 			return nil, err
 		}
-		r.owners = append(r.owners, client.NewSigner(key))
+		r.owners = append(r.owners, owner)
 	}
 	r.writer, err = openNewClient(networkDirectory, "writer")
 	if err != nil {

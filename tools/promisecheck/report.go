@@ -43,6 +43,7 @@ const (
 	ruleCompaction    rule = "compaction"
 	ruleSigners       rule = "signers"
 	ruleLock          rule = "lock"
+	ruleThreshold     rule = "threshold"
 	ruleFreeze        rule = "freeze"
 	ruleHolderSale    rule = "holder_sale"
 	ruleInterface     rule = "interface"

@@ -77,6 +77,8 @@ func (w *worker) runStep() error {
 		return w.transferWithKey()
 	case choice == 2:
 		return w.transferRepeatedly()
+	case choice <= 6 && w.states[0].Owner.IsAccount():
+		return w.submitBelowThreshold(w.states[0])
 	}
 	return w.tradeReceipts()
 }

@@ -18,10 +18,10 @@ func NewKey(name string, publicKey receipt.PublicKey) Key {
 }
 
 // NewKeys returns the JSON forms of keys. The result is never nil.
-func NewKeys(keys ...identity.NamedKey) []Key {
+func NewKeys(keys ...identity.Contact) []Key {
 	results := make([]Key, len(keys))
 	for index, named := range keys {
-		results[index] = NewKey(named.Name, identity.GetPublicKey(named.Key))
+		results[index] = NewKey(named.Name, named.PublicKey)
 	}
 	return results
 }

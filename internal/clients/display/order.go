@@ -21,6 +21,9 @@ type Order struct {
 	AllowTainted   bool                `json:"allow_tainted"`
 	Items          []OrderItem         `json:"items"`
 	MissingSigners []receipt.PublicKey `json:"missing_signers"`
+	// Approvals has the signers that are accounts, and CancelApprovals those whose members have begun to cancel the order.
+	Approvals       []Approval `json:"approvals,omitempty"`
+	CancelApprovals []Approval `json:"cancel_approvals,omitempty"`
 	// ControllerUnverified reports that a ledger did not answer the search for the inputs. No signature covers it.
 	ControllerUnverified bool `json:"controller_unverified,omitempty"`
 	// IsEarlierRelease reports a header without issuers, which no ledger accepts any more.
@@ -67,11 +70,12 @@ func NewOrder(request *client.Request) (Order, error) {
 	for index := range request.InputStates {
 		issuers = issuers.Union(request.InputStates[index].Backing.Issuers())
 	}
+	approvals, cancelApprovals := listApprovals(request)
 	if request.Kind == message.RequestRedeem {
 		return Order{
 			OrderID: request.ID, Reference: request.Reference, Destination: request.Ledger, Deadline: request.Deadline.Time(),
 			Mode: receipt.ModeConfirmed.String(), Issuers: issuers, MissingSigners: request.ListMissingSigners(), ControllerUnverified: request.IsSearchUnverified,
-			Items: []OrderItem{{Type: ItemTypeRedeem, Inputs: request.InputStates, Outputs: []receipt.State{}}},
+			Items: []OrderItem{{Type: ItemTypeRedeem, Inputs: request.InputStates, Outputs: []receipt.State{}}}, Approvals: approvals,
 		}, nil
 	}
 	header, inputs := &request.Order.Header, request.InputStates
@@ -82,7 +86,7 @@ func NewOrder(request *client.Request) (Order, error) {
 	order := Order{
 		OrderID: request.ID, Reference: header.Reference, Destination: header.Destination, Deadline: header.Deadline.Time(),
 		Mode: header.Mode.String(), Trusted: header.Trusted, AllowTainted: header.AllowTainted, MissingSigners: request.ListMissingSigners(),
-		Issuers: issuers, ControllerUnverified: request.IsSearchUnverified, IsEarlierRelease: !header.NamesIssuers(),
+		Issuers: issuers, ControllerUnverified: request.IsSearchUnverified, IsEarlierRelease: !header.NamesIssuers(), Approvals: approvals, CancelApprovals: cancelApprovals,
 	}
 	for _, item := range request.Order.Items {
 		order.Items = append(order.Items, OrderItem{

@@ -95,7 +95,7 @@ func (f *Follower) wakeReaders() {
 // Owner is whose feed a reader follows.
 type Owner struct {
 	PublicKey, CertificateKey receipt.PublicKey
-	// Sign returns a valid Signature for its argument. It is nil if the client's certificate suffices.
+	// Sign returns a valid Signature for its argument, whose Membership it may set. It is nil if the client's certificate suffices.
 	Sign func(*api.FollowedOwner) (receipt.Signature, error)
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -30,7 +31,7 @@ const (
 
 // TokenLimits restricts a token. The zero value permits everything.
 type TokenLimits struct {
-	// Keys, unless empty, are the only keys that the token signs with, lists and follows.
+	// Keys, unless empty, are the only keys that the token signs with, lists and follows. A member of an account also lists and follows that.
 	Keys       []receipt.PublicKey `json:"keys,omitempty"`
 	IsReadOnly bool                `json:"read_only"`
 	// path is the file of a token that can be revoked.
@@ -68,6 +69,25 @@ func (l *TokenLimits) checkKeys(keys ...receipt.PublicKey) error {
 	return nil
 }
 
+// checkSigners returns an error unless the token has each signer of signed or, for an account, the threshold of its members.
+func (l *TokenLimits) checkSigners(manifest *proof.Manifest, signed *client.Request) error {
+	if len(l.Keys) == 0 {
+		return nil
+	}
+	return l.checkKeys(slices.DeleteFunc(signed.ListSigners(manifest), func(key receipt.PublicKey) bool {
+		account := signed.GetAccountSignature(key)
+		return account != nil && len(slices.DeleteFunc(slices.Clone(account.Members), func(member receipt.PublicKey) bool { return l.checkKeys(member) != nil })) >= account.Threshold
+	})...)
+}
+
+// checkMayFollow is checkKeys, but one member of an account suffices.
+func (c *call) checkMayFollow(key receipt.PublicKey) error {
+	if c.wallet.MayFollow(key) {
+		return nil
+	}
+	return c.limits.checkKeys(key)
+}
+
 func (g *gateway) authenticateRequest(request *http.Request) (*call, error) {
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
@@ -93,5 +113,5 @@ func parseScope(request *http.Request) (client.Owner, label.Set, error) {
 	owner, ledgers, err := current.wallet.ParseScope(request.Context(), request.PathValue("owner"), getLedgerParameter(request))
 	var parameterError error
 	owner.AsHolder, parameterError = parseBoolean(request, "as_holder")
-	return owner, ledgers, cmp.Or(parameterError, err, current.limits.checkKeys(owner.PublicKey))
+	return owner, ledgers, cmp.Or(parameterError, err, current.checkMayFollow(owner.PublicKey))
 }

@@ -36,9 +36,9 @@ func (g *gateway) sendCancellation(request *http.Request, id receipt.OrderID, fi
 	var err error
 	switch {
 	case stored != nil && outcome.Status != client.Pending:
-		_, err = keys.FindCancelSigner(stored.ListCancelSigners(g.client.Manifest()), keyName)
+		_, err = keys.FindCancelSigner(cmp.Or(file, stored), keyName)
 	case stored != nil:
-		outcome, err = keys.CancelOrder(ctx, stored, keyName)
+		outcome, err = keys.CancelOrder(ctx, cmp.Or(file, stored), keyName) // The file may have signatures of the cancellation.
 		outcome = g.settler.awaitSave(ctx, stored, outcome, true)
 	case file != nil:
 		outcome, err = keys.CancelOrder(ctx, file, keyName)

@@ -35,6 +35,8 @@ var errorClasses = []struct {
 	{wallet.ErrSignerNotAllowed, http.StatusForbidden, "permission_denied"},
 	{client.ErrUnauthenticated, http.StatusForbidden, "certificate_refused"},
 	{identity.ErrKeyNotFound, http.StatusForbidden, "key_not_found"},
+	{identity.ErrAccountNotFound, http.StatusNotFound, "not_found"},
+	{client.ErrSignerFailed, http.StatusServiceUnavailable, "signer_failed"},
 	{client.ErrNotFound, http.StatusNotFound, "not_found"},
 	{fs.ErrExist, http.StatusConflict, "already_exists"},
 	{client.ErrDuplicateReceipt, http.StatusConflict, "duplicate_receipt"},
@@ -93,6 +95,8 @@ func selectStatus(result any) int {
 	var outcome string
 	switch typed := result.(type) {
 	case display.Outcome:
+		outcome = typed.Outcome
+	case display.Migration:
 		outcome = typed.Outcome
 	case display.Endorsements:
 		outcome = typed.Outcome

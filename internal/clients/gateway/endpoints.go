@@ -51,10 +51,15 @@ func (g *gateway) listEndpoints() map[string]endpoint {
 		"POST /v1/orders/verify":      {g.verifyTradeProof, mayRead, ""},
 		"POST /v1/orders/create":      {g.createOrder, mayRead, ""},
 		"POST /v1/orders/show":        {g.showOrder, mayRead, ""},
-		"POST /v1/orders/sign":        {g.signOrder, mayWrite, "key"},
+		"POST /v1/orders/sign":        {g.signOrder, mayWrite, "key cancel"},
 		"POST /v1/orders/submit":      {g.submitOrder, mayWrite, "fast"},
 		"GET /v1/keys":                {g.listKeys, mayRead, "limit cursor"},
 		"POST /v1/keys":               {g.createKey, mayWrite | mayAccessAllOwners, ""},
+
+		"GET /v1/accounts":                {g.listAccounts, mayRead, "limit cursor"},
+		"POST /v1/accounts":               {g.createAccount, mayWrite | mayAccessAllOwners, ""},
+		"GET /v1/accounts/{account}":      {g.getAccount, mayRead, ""},
+		"POST /v1/owners/{owner}/migrate": {g.migrateOwner, mayWrite, ""},
 
 		"GET /v1/receipts/{id}":           {g.getReceipt, mayRead, "ledger variant"},
 		"GET /v1/receipts/{id}/history":   {g.getHistory, mayRead, "ledger limit cursor"},

@@ -15,9 +15,9 @@ func (g *gateway) listKeys(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	keys, err := g.wallet.Profile.ListKeys()
-	keys = slices.DeleteFunc(keys, func(key identity.NamedKey) bool {
-		return getCall(request).limits.checkKeys(identity.GetPublicKey(key.Key)) != nil
+	keys, err := g.wallet.Profile.ListPublicKeys()
+	keys = slices.DeleteFunc(keys, func(key identity.Contact) bool {
+		return getCall(request).limits.checkKeys(key.PublicKey) != nil
 	})
 	page := selectPage(len(keys), offset, limit, func(next uint32) any { return next })
 	return map[string]any{"keys": display.NewKeys(keys[page.start:page.end]...), "next_cursor": page.NextCursor}, err
@@ -37,5 +37,5 @@ func (g *gateway) createKey(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return display.NewKeys(identity.NamedKey{Name: body.Name, Key: key})[0], nil
+	return display.NewKey(body.Name, identity.GetPublicKey(key)), nil
 }

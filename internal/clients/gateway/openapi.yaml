@@ -248,7 +248,13 @@ paths:
     post:
       operationId: signOrder
       summary: Add one signature to an order file.
-      parameters: [{name: key, in: query, description: Required if the token has several keys and the order changes an owner or needs several of them., schema: {$ref: "#/components/schemas/OwnerName"}}]
+      parameters:
+        - name: key
+          in: query
+          description: Required if the token has several keys and the order changes an owner or needs several of them. A member's key signs for its account, and an account signs with all its available members.
+          schema: {$ref: "#/components/schemas/OwnerName"}
+        - {name: cancel, in: query, description: "Signs the order's cancellation instead, as a member of an account. /v1/orders/cancel then takes the file.", schema: {type: boolean, default: false}}
+        - {$ref: "#/components/parameters/Timeout"}
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/File"}}}}
       responses:
         "200":
@@ -284,6 +290,40 @@ paths:
         "200":
           description: The new key.
           content: {application/json: {schema: {$ref: "#/components/schemas/Key"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts:
+    get:
+      operationId: listAccounts
+      summary: List the profile's accounts. A limited token gets those that it names, or of which it has a member.
+      parameters: [{$ref: "#/components/parameters/Limit"}, {$ref: "#/components/parameters/Cursor"}]
+      responses:
+        "200": {description: One page of accounts., content: {application/json: {schema: {$ref: "#/components/schemas/AccountPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: createAccount
+      summary: Define an account of M of N keys. The same threshold and members give the same address in every profile. An existing name is never replaced.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NewAccount"}}}}
+      responses:
+        "200": {description: The new account., content: {application/json: {schema: {$ref: "#/components/schemas/Account"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/accounts/{account}:
+    get:
+      operationId: getAccount
+      summary: Get an account of the profile, by name or address.
+      parameters: [{name: account, in: path, required: true, schema: {$ref: "#/components/schemas/OwnerName"}}]
+      responses:
+        "200": {description: The account., content: {application/json: {schema: {$ref: "#/components/schemas/Account"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/owners/{owner}/migrate:
+    post:
+      operationId: migrateOwner
+      summary: Give all receipts of an account or a key to another owner, at their ledgers. It is safe to repeat.
+      parameters: [{$ref: "#/components/parameters/Owner"}, {$ref: "#/components/parameters/Timeout"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/MigrationRequest"}}}}
+      responses:
+        "200": {description: "Nothing depends on the old owner any more or, with draft, the files.", content: {application/json: {schema: {$ref: "#/components/schemas/Migration"}}}}
+        "202": {description: A ledger did not answer or an order is undecided. Repeat the request., content: {application/json: {schema: {$ref: "#/components/schemas/Migration"}}}}
+        "409": {description: Some receipts are not moved., content: {application/json: {schema: {$ref: "#/components/schemas/Migration"}}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/receipts/{id}:
@@ -686,17 +726,16 @@ components:
       allOf: [{$ref: "#/components/schemas/Outcome"}]
       required: [orders]
       properties:
-        orders:
-          type: array
-          items:
-            type: object
-            required: [outcome, order_id, reason, ledger, receipt_ids]
-            properties:
-              outcome: {enum: [SAVED, REFUSED, PENDING]}
-              order_id: {$ref: "#/components/schemas/OrderID"}
-              reason: {type: string}
-              ledger: {$ref: "#/components/schemas/Ledger"}
-              receipt_ids: {$ref: "#/components/schemas/ReceiptIDs"}
+        orders: {type: array, items: {$ref: "#/components/schemas/BatchOrder"}}
+    BatchOrder:
+      type: object
+      required: [outcome, order_id, reason, ledger, receipt_ids]
+      properties:
+        outcome: {enum: [SAVED, REFUSED, PENDING]}
+        order_id: {$ref: "#/components/schemas/OrderID"}
+        reason: {type: string}
+        ledger: {$ref: "#/components/schemas/Ledger"}
+        receipt_ids: {$ref: "#/components/schemas/ReceiptIDs"}
     OwnerFreeze:
       description: receipts has all frozen receipts of the owner.
       allOf: [{$ref: "#/components/schemas/Outcomes"}]
@@ -975,6 +1014,57 @@ components:
         public_key: {$ref: "#/components/schemas/PublicKey"}
         address: {$ref: "#/components/schemas/Address"}
     Address: {type: string, pattern: "^tessera1[02-9ac-hj-np-z]{58}$", description: "A public key with a checksum, in Bech32m."}
+    NewAccount:
+      type: object
+      required: [name, threshold, members]
+      properties:
+        name: {type: string}
+        threshold: {type: integer, minimum: 1, maximum: 16}
+        members: {type: array, minItems: 1, maxItems: 16, description: "Distinct single keys, in any order.", items: {$ref: "#/components/schemas/OwnerName"}}
+    Account:
+      allOf: [{$ref: "#/components/schemas/Key"}]
+      required: [threshold, members]
+      properties:
+        threshold: {type: integer}
+        members: {type: array, items: {$ref: "#/components/schemas/Address"}}
+    AccountPage:
+      type: object
+      required: [accounts, next_cursor]
+      properties:
+        accounts: {type: array, items: {$ref: "#/components/schemas/Account"}}
+        next_cursor: {$ref: "#/components/schemas/NextCursor"}
+    Approval:
+      type: object
+      description: The signatures of one account's members.
+      required: [address, threshold, missing_count, members]
+      properties:
+        address: {$ref: "#/components/schemas/Address"}
+        threshold: {type: integer}
+        missing_count: {type: integer, description: How many more members must sign.}
+        members:
+          type: array
+          items: {type: object, required: [address, signed], properties: {address: {$ref: "#/components/schemas/Address"}, signed: {type: boolean}}}
+    MigrationRequest:
+      allOf: [{$ref: "#/components/schemas/Terms"}]
+      required: [to_owner]
+      properties:
+        to_owner: {$ref: "#/components/schemas/OwnerName"}
+        allow_tainted: {type: boolean, default: false}
+        draft: {type: boolean, default: false, description: "Returns unsigned order files, with a default deadline of 30m, instead of submitting."}
+    Migration:
+      type: object
+      description: It has files with draft, and otherwise outcome, moved_count and orders.
+      required: [unmoved, unavailable_ledgers]
+      properties:
+        outcome: {enum: [SAVED, REFUSED, PENDING]}
+        moved_count: {type: integer}
+        orders: {type: array, items: {$ref: "#/components/schemas/BatchOrder"}}
+        files: {type: array, items: {$ref: "#/components/schemas/File"}}
+        unavailable_ledgers: {$ref: "#/components/schemas/Ledgers"}
+        unmoved:
+          type: array
+          description: The reason holder marks a receipt that is locked to the old owner.
+          items: {type: object, required: [id, reason], properties: {id: {$ref: "#/components/schemas/ReceiptID"}, reason: {enum: [outgoing, frozen, locked, tainted, holder]}}}
     KeyPage:
       type: object
       required: [keys, next_cursor]
@@ -1018,6 +1108,8 @@ components:
         allow_tainted: {type: boolean}
         items: {type: array, items: {$ref: "#/components/schemas/OrderItem"}}
         missing_signers: {type: array, items: {$ref: "#/components/schemas/PublicKey"}}
+        approvals: {type: array, description: The signers that are accounts whose definitions are in the file., items: {$ref: "#/components/schemas/Approval"}}
+        cancel_approvals: {type: array, description: The accounts whose members have begun to sign a cancellation., items: {$ref: "#/components/schemas/Approval"}}
     DescribedOrder:
       type: object
       required: [order, signers, file]

@@ -141,10 +141,15 @@ func (g *gateway) showOrder(request *http.Request) (any, error) {
 
 func (g *gateway) signOrder(request *http.Request) (any, error) {
 	order, err := g.readOrderFile(request)
-	if err != nil {
+	isCancellation, parameterError := parseBoolean(request, "cancel")
+	if err := cmp.Or(parameterError, err); err != nil {
 		return nil, err
 	}
-	return g.describeOrder(order, getWallet(request).SignDraft(g.client.Manifest(), order, request.URL.Query().Get("key")))
+	sign := getWallet(request).SignDraft
+	if isCancellation {
+		sign = getWallet(request).SignCancellation
+	}
+	return g.describeOrder(order, sign(request.Context(), g.client.Manifest(), order, request.URL.Query().Get("key")))
 }
 
 func (g *gateway) submitOrder(request *http.Request) (any, error) {
@@ -153,7 +158,7 @@ func (g *gateway) submitOrder(request *http.Request) (any, error) {
 		return nil, err
 	}
 	isFast, err := parseBoolean(request, "fast")
-	if err := cmp.Or(getCall(request).limits.checkRevocation(), err, wallet.CheckSignatures(order)); err != nil {
+	if err := cmp.Or(getCall(request).limits.checkRevocation(), err, order.CheckSignatures()); err != nil {
 		return nil, err
 	}
 	order.Fast = isFast && order.HasFastMode()

@@ -36,7 +36,7 @@ func (g *gateway) getReceipt(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !getCall(request).limits.canSeeOrdersOf(&found[0].State) {
+	if !getCall(request).canSeeOrdersOf(&found[0].State) {
 		found[0].OrderID = receipt.OrderID{} // An order ID gives access to the whole order.
 	}
 	result := display.NewFoundReceipt(&found[0])

@@ -181,7 +181,7 @@ func (s *settler) selectBinding(operation *keyedOperation, key string, records [
 		if err != nil {
 			return nil, err
 		}
-		mismatch, denial := operation.compareRequest(record.Fingerprint, request), operation.limits.checkKeys(request.ListSigners(s.client.Manifest())...)
+		mismatch, denial := operation.compareRequest(record.Fingerprint, request), operation.limits.checkSigners(s.client.Manifest(), request)
 		switch {
 		case mismatch == nil && denial == nil:
 			request.Fast = request.HasFastMode() // The operation that has asked for that mode is equal to this one.

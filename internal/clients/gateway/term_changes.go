@@ -161,7 +161,7 @@ func (g *gateway) freezeOwner(request *http.Request) (any, error) {
 	return display.NewOwnerFreeze(g.client.Manifest(), &result, freeze.Reference), nil
 }
 
-// canSeeOrdersOf reports whether the token may sign for the owner of state or for the holder of its lock.
-func (l *TokenLimits) canSeeOrdersOf(state *receipt.State) bool {
-	return l.checkKeys(state.Owner) == nil || state.Terms.HasLock() && l.checkKeys(state.Terms.Lock.Holder) == nil
+// canSeeOrdersOf reports whether the token may follow the owner of state or the holder of its lock.
+func (c *call) canSeeOrdersOf(state *receipt.State) bool {
+	return c.wallet.MayFollow(state.Owner) || state.Terms.HasLock() && c.wallet.MayFollow(state.Terms.Lock.Holder)
 }

@@ -43,7 +43,7 @@ func (w *Wallet) BuildBatch(ctx context.Context, operation BatchOperation) (*Bat
 		return nil, err
 	}
 	for _, request := range batch.Requests {
-		if _, err := w.signOrder(request, nil); err != nil {
+		if _, err := w.signOrder(ctx, request); err != nil {
 			return nil, err
 		}
 	}
@@ -68,6 +68,14 @@ func (w *Wallet) SubmitBatch(ctx context.Context, batch *Batch) []client.Submiss
 		}})
 	}
 	return submissions
+}
+
+func (w *Wallet) buildSignedOrder(ctx context.Context, operation BatchOperation) (*client.Request, error) {
+	request, err := w.buildSingleOrder(ctx, operation, w.newSignerCheck())
+	if err != nil {
+		return nil, err
+	}
+	return w.signOrder(ctx, request)
 }
 
 func (w *Wallet) buildSingleOrder(ctx context.Context, operation BatchOperation, canSign signerCheck) (*client.Request, error) {

@@ -1,15 +1,13 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/label"
-	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // DefaultDraftDeadline leaves time to pass an order between its signers.
@@ -61,7 +59,7 @@ func (w *Wallet) BuildDraft(ctx context.Context, draft *Draft) (request *client.
 	if err != nil {
 		return nil, err
 	}
-	return request, request.CheckTerms(w.Client.Manifest())
+	return request, cmp.Or(request.CheckTerms(w.Client.Manifest()), w.addDefinitions(request))
 }
 
 func (d *Draft) listTermChanges() []BatchOperation {
@@ -133,51 +131,4 @@ func (w *Wallet) buildRedemptionDraft(ctx context.Context, draft *Draft) (*clien
 			state.ID, state.Controller, state.Backing.Issuers())
 	}
 	return request, nil
-}
-
-// SignDraft signs request with the key that keyName, a name or an address, selects.
-// If keyName is empty, w must have the key of exactly one signer, so that an
-// order's author cannot obtain a further key's signature unnoticed.
-func (w *Wallet) SignDraft(manifest *proof.Manifest, request *client.Request, keyName string) error {
-	if request.Kind == message.RequestOrder && !request.Order.Header.NamesIssuers() {
-		return NewInputError("order %v was created by an earlier release, so every ledger refuses it; create it again", request.ID)
-	}
-	candidates := request.ListSigners(manifest)
-	if keyName != "" {
-		publicKey, err := w.parseCurrentOwner(keyName)
-		if err != nil {
-			return err
-		}
-		if !slices.Contains(candidates, publicKey) {
-			return NewInputError("%s is not a signer of order %v", keyName, request.ID)
-		}
-		return w.signAsOwners(request, publicKey)
-	}
-	signers, err := w.listAvailableSigners(candidates)
-	if err != nil {
-		return err
-	}
-	if len(signers) == 0 {
-		return NewInputError("no available key is a signer of order %v; send the file to a party that 'order show' lists", request.ID)
-	}
-	if len(signers) > 1 {
-		return NewInputError("the keys of %d signers of order %v are available, expected 1: name the key to sign with", len(signers), request.ID)
-	}
-	if err := w.checkSellerIsImplied(&request.Order, "key", "--key"); err != nil {
-		return err
-	}
-	request.Sign(signers[0])
-	return nil
-}
-
-// CheckSignatures returns an error unless every signer has signed request.
-func CheckSignatures(request *client.Request) error {
-	var addresses []receipt.Address
-	for _, signer := range request.ListMissingSigners() {
-		addresses = append(addresses, signer.Address())
-	}
-	if len(addresses) > 0 {
-		return NewInputError("order %v lacks the signatures of %v", request.ID, addresses)
-	}
-	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,13 +21,14 @@ var validKeys [validKeyCount]atomic.Pointer[receipt.PublicKey]
 
 // nameCache keeps resolved names, because decoding a key file costs more than a signature.
 type nameCache struct {
-	// names maps the name of a key or contact to its *resolvedName.
+	// names maps the name of a key, contact or account to its *resolvedName.
 	names sync.Map
 }
 
 type resolvedName struct {
-	publicKey    receipt.PublicKey
-	key, contact fileVersion
+	publicKey receipt.PublicKey
+	// files has the key and the contact and, if both are absent, the remote key and the account.
+	files []fileVersion
 }
 
 // fileVersion has a nil info if the file is absent or unreadable.
@@ -48,19 +50,24 @@ func (v *fileVersion) isCurrent() bool {
 	return err == nil && os.SameFile(info, v.info) && info.ModTime().Equal(v.info.ModTime())
 }
 
-// resolveName calls load unless the key and the contact called name are unchanged since it has succeeded.
+// resolveName calls load unless the files of name are unchanged since it has succeeded.
 func (c *nameCache) resolveName(profile identity.Profile, name string, load func(string) (receipt.PublicKey, error)) (receipt.PublicKey, error) {
 	entry, _ := c.names.Load(name)
 	cached, isCached := entry.(*resolvedName)
-	if isCached && cached.key.isCurrent() && cached.contact.isCurrent() {
+	if isCached && !slices.ContainsFunc(cached.files, func(file fileVersion) bool { return !file.isCurrent() }) {
 		return cached.publicKey, nil
 	}
-	key, contact := readFileVersion(profile.KeyPath(name)), readFileVersion(profile.GetContactPath(name))
+	files := []fileVersion{readFileVersion(profile.KeyPath(name)), readFileVersion(profile.GetContactPath(name))}
+	if files[0].info == nil && files[1].info == nil {
+		files = append(files, readFileVersion(profile.GetRemoteKeyPath(name)), readFileVersion(profile.GetAccountPath(name)))
+	}
 	// A contact that is replaced at once can get the same inode and time.
-	isStable := contact.info == nil || time.Since(contact.info.ModTime()) > modificationTimeResolution
+	isStable := !slices.ContainsFunc(files[1:], func(file fileVersion) bool {
+		return file.info != nil && time.Since(file.info.ModTime()) <= modificationTimeResolution
+	})
 	publicKey, err := load(name)
 	if err == nil && isStable {
-		c.names.Store(name, &resolvedName{publicKey, key, contact})
+		c.names.Store(name, &resolvedName{publicKey, files})
 	}
 	return publicKey, err
 }

@@ -64,7 +64,7 @@ func (i *Issue) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, e
 	warrant.Owner = owner
 	// Submit would check too late: a gateway binds the request to an idempotency key first, and sends it again on a retry.
 	options.LiteralNumbers = true
-	request, err := w.signAsOperator(w.Client.BuildIssue(ledger, []message.Warrant{warrant}, options))
+	request, err := w.signAsOperator(ctx, w.Client.BuildIssue(ledger, []message.Warrant{warrant}, options))
 	if err == nil && !i.LiteralNumbers {
 		err = w.CheckWarrantNumbers(ctx, ledger, request.Warrants, i.ListedNumbers)
 	}
@@ -145,15 +145,16 @@ func (t *Transfer) BuildRequest(ctx context.Context, w *Wallet) (*client.Request
 	if err != nil {
 		return nil, err
 	}
-	return t.signAsSellers(w, request)
+	return t.signAsSellers(ctx, w, request)
 }
 
-func (t *Transfer) signAsSellers(w *Wallet, request *client.Request) (*client.Request, error) {
-	var err error
+func (t *Transfer) signAsSellers(ctx context.Context, w *Wallet, request *client.Request) (*client.Request, error) {
 	if len(t.FromOwner) == 0 {
-		err = w.checkSellerIsImplied(&request.Order, "from_owner", "--from-owner")
+		if err := w.checkSellerIsImplied(&request.Order, "from_owner", "--from-owner"); err != nil {
+			return nil, err
+		}
 	}
-	return w.signOrder(request, err)
+	return w.signOrder(ctx, request)
 }
 
 // Merge sums receipts of one kind into a new one.
@@ -174,7 +175,7 @@ func (m *Merge) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, e
 	if err != nil {
 		return nil, err
 	}
-	return (*Transfer)(m).signAsSellers(w, request)
+	return (*Transfer)(m).signAsSellers(ctx, w, request)
 }
 
 // Split divides a receipt by Quantities or by issuer.
@@ -201,7 +202,11 @@ func (s *Split) parseQuantities() (quantities []uint64, err error) {
 
 // BuildRequest implements Operation.
 func (s *Split) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
-	return w.signOrder(s.buildUnsigned(ctx, w, w.newSignerCheck()))
+	request, err := s.buildUnsigned(ctx, w, w.newSignerCheck())
+	if err != nil {
+		return nil, err
+	}
+	return w.signOrder(ctx, request)
 }
 
 func (s *Split) buildUnsigned(ctx context.Context, w *Wallet, canSign signerCheck) (*client.Request, error) {
@@ -283,12 +288,12 @@ func (r *Redeem) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, 
 	if err != nil {
 		return nil, err
 	}
-	err = w.signAsOwners(request, request.Input.Owner)
+	err = w.signAsOwner(ctx, request, request.Input.Owner)
 	if err == nil && request.HasHolder() {
-		err = w.signAsOwners(request, request.Holder)
+		err = w.signAsOwner(ctx, request, request.Holder)
 	}
 	if err == nil {
-		_, err = w.signAsOperator(request)
+		_, err = w.signAsOperator(ctx, request)
 	}
 	err = w.preferTermsError(request, err)
 	if errors.Is(err, identity.ErrKeyNotFound) {
@@ -310,5 +315,5 @@ func (e *Endorse) BuildRequest(ctx context.Context, w *Wallet) (*client.Request,
 	if err != nil {
 		return nil, err
 	}
-	return w.signAsOperator(w.Client.BuildEndorse(state.Controller, []receipt.ID{found[0].ComputeKey()}, options))
+	return w.signAsOperator(ctx, w.Client.BuildEndorse(state.Controller, []receipt.ID{found[0].ComputeKey()}, options))
 }

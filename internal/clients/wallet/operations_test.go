@@ -86,7 +86,7 @@ func testRequiredSeller(t *testing.T, f *fixture) {
 		t.Helper()
 		request, err := operation.BuildRequest(f.ctx, w)
 		requireNoError(t, err)
-		requireNoError(t, CheckSignatures(request))
+		requireNoError(t, request.CheckSignatures())
 	}
 	requireBuilt(f.buyer, sale)
 

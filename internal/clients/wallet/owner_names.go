@@ -1,16 +1,10 @@
 package wallet
 
-import "errors"
-
-// ListOwnerNames returns the names of the profile's keys and contacts.
+// ListOwnerNames returns the names of the profile's keys, contacts and accounts.
 func (w *Wallet) ListOwnerNames() (names []string, _ error) {
-	keys, keyError := w.Profile.ListKeys()
-	for _, key := range keys {
-		names = append(names, key.Name)
+	owners, err := w.Profile.ListNames()
+	for _, owner := range owners {
+		names = append(names, owner.Name)
 	}
-	contacts, contactError := w.Profile.ListContacts()
-	for _, contact := range contacts {
-		names = append(names, contact.Name)
-	}
-	return names, errors.Join(keyError, contactError)
+	return names, err
 }

@@ -84,18 +84,25 @@ func (w *Wallet) parseCurrentOwner(text string) (receipt.PublicKey, error) {
 	return publicKey, NewInputError("owner is neither an address (%s...) nor the name of a key or contact: %w", receipt.AddressPrefix, err)
 }
 
-// resolveName returns the public key of the key or contact called name.
+// FindOwnKey returns the public key of the key, remote key or account called name.
+func (w *Wallet) FindOwnKey(name string) (receipt.PublicKey, error) {
+	privateKey, err := w.Profile.LoadKey(name)
+	if errors.Is(err, identity.ErrKeyNotFound) {
+		return w.getKeyCache().findRemoteKeyOrAccount(w.Profile, name)
+	} else if err != nil {
+		return receipt.PublicKey{}, err
+	}
+	w.getKeyCache().addSigner(privateKey)
+	return identity.GetPublicKey(privateKey), nil
+}
+
+// resolveName returns the public key of the key, account or contact called name.
 func (w *Wallet) resolveName(name string) (receipt.PublicKey, error) {
 	return w.getKeyCache().names.resolveName(w.Profile, name, w.loadName)
 }
 
 func (w *Wallet) loadName(name string) (receipt.PublicKey, error) {
-	var key receipt.PublicKey
-	privateKey, keyError := w.Profile.LoadKey(name)
-	if keyError == nil {
-		w.getKeyCache().addSigner(privateKey)
-		key = identity.GetPublicKey(privateKey)
-	}
+	key, keyError := w.FindOwnKey(name)
 	contact, contactError := w.Profile.LoadContact(name)
 	hasContact := !errors.Is(contactError, identity.ErrContactNotFound)
 	switch {

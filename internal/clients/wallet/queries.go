@@ -81,13 +81,13 @@ func (w *Wallet) ExportProof(ctx context.Context, ledger LedgerName, idText stri
 }
 
 // ParseScope resolves whose receipts to list or follow, with the signer if the
-// profile has that key, and where: on one ledger or, if ledger is empty, on all visible ones.
+// profile has that key or one of its members, and where: on one ledger or, if ledger is empty, on all visible ones.
 func (w *Wallet) ParseScope(ctx context.Context, ownerText string, ledger LedgerName) (owner client.Owner, ledgers label.Set, err error) {
 	owner.PublicKey, err = w.parseCurrentOwner(ownerText)
 	if err != nil {
 		return owner, ledgers, err
 	}
-	owner.Signer, err = w.FindSigner(owner.PublicKey)
+	owner.Signer, err = w.findPartialSigner(owner.PublicKey, nil)
 	if err != nil && !errors.Is(err, identity.ErrKeyNotFound) {
 		return owner, ledgers, err
 	}

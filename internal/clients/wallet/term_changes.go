@@ -107,7 +107,7 @@ type Lock struct {
 
 // BuildRequest implements Operation.
 func (l *Lock) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
-	return w.signOrder(w.buildSingleOrder(ctx, l, w.newSignerCheck()))
+	return w.buildSignedOrder(ctx, l)
 }
 
 func (l *Lock) buildOrders(w *Wallet, states []receipt.State, options client.Options) ([]*client.Request, error) {
@@ -128,7 +128,7 @@ type Unlock struct{ Selection }
 
 // BuildRequest implements Operation.
 func (u *Unlock) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
-	return w.signOrder(w.buildSingleOrder(ctx, u, w.newSignerCheck()))
+	return w.buildSignedOrder(ctx, u)
 }
 
 func (*Unlock) buildOrders(w *Wallet, states []receipt.State, options client.Options) ([]*client.Request, error) {
@@ -140,7 +140,7 @@ type Freeze struct{ Selection }
 
 // BuildRequest implements Operation.
 func (f *Freeze) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
-	return w.signOrder(w.buildSingleOrder(ctx, f, w.newSignerCheck()))
+	return w.buildSignedOrder(ctx, f)
 }
 
 func (*Freeze) buildOrders(w *Wallet, states []receipt.State, options client.Options) ([]*client.Request, error) {
@@ -152,7 +152,7 @@ type Unfreeze struct{ Selection }
 
 // BuildRequest implements Operation.
 func (u *Unfreeze) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
-	return w.signOrder(w.buildSingleOrder(ctx, u, w.newSignerCheck()))
+	return w.buildSignedOrder(ctx, u)
 }
 
 func (*Unfreeze) buildOrders(w *Wallet, states []receipt.State, options client.Options) ([]*client.Request, error) {
@@ -167,7 +167,7 @@ type Reassign struct {
 
 // BuildRequest implements Operation.
 func (r *Reassign) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
-	return w.signOrder(w.buildSingleOrder(ctx, r, w.newSignerCheck()))
+	return w.buildSignedOrder(ctx, r)
 }
 
 func (r *Reassign) buildOrders(w *Wallet, states []receipt.State, options client.Options) ([]*client.Request, error) {

@@ -86,7 +86,7 @@ func (w *Wallet) AcceptWarrantGaps(ctx context.Context, ledger label.LedgerID, g
 }
 
 func (w *Wallet) submitAsOperator(ctx context.Context, request *client.Request) (client.Outcome, error) {
-	signed, err := w.signAsOperator(request)
+	signed, err := w.signAsOperator(ctx, request)
 	if err != nil {
 		return client.Outcome{}, err
 	}

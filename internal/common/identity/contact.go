@@ -20,7 +20,7 @@ const (
 	contactFileSuffix = ".address"
 )
 
-// Contact is another party's public key. Contacts and keys share one namespace.
+// Contact is another party's public key. Contacts, keys and accounts share one namespace.
 type Contact struct {
 	Name      string
 	PublicKey receipt.PublicKey
@@ -28,14 +28,11 @@ type Contact struct {
 
 // AddContact saves contact. If its name is taken, the error matches fs.ErrExist.
 func (p Profile) AddContact(contact Contact) error {
-	path, err := p.GetContactPath(contact.Name)
+	path, err := p.getUnusedPath(contactDirectory, contact.Name, contactFileSuffix)
 	if err != nil {
 		return err
 	}
 	if err := contact.PublicKey.Validate(); err != nil {
-		return err
-	}
-	if err := p.checkNameUnused(keyDirectory, contact.Name, keyFileSuffix); err != nil {
 		return err
 	}
 	return durable.CreateFile(path, []byte(contact.PublicKey.Address().String()+"\n"), 0o644)

@@ -13,7 +13,7 @@ import (
 // A name is shorter than an address or a hexadecimal public key, so they cannot be confused.
 var keyNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN._-]{0,47}$`)
 
-// getNamedPath returns the path of the key or contact called name.
+// getNamedPath returns the path of the key, contact or account called name.
 func (p Profile) getNamedPath(subdirectory, name, suffix string) (string, error) {
 	if !keyNamePattern.MatchString(name) {
 		return "", fmt.Errorf("key name is %.80q, expected a letter or digit followed by at most 47 letters, digits, '.', '_' or '-'", name)
@@ -21,16 +21,20 @@ func (p Profile) getNamedPath(subdirectory, name, suffix string) (string, error)
 	return filepath.Join(p.Directory, subdirectory, name+suffix), nil
 }
 
-// checkNameUnused returns an error that matches fs.ErrExist if subdirectory has a file for name.
-func (p Profile) checkNameUnused(subdirectory, name, suffix string) error {
-	path, err := p.getNamedPath(subdirectory, name, suffix)
-	if err != nil {
-		return err
+// getUnusedPath is getNamedPath for a new file. Its error matches fs.ErrExist if a key, a contact or an account is called name.
+func (p Profile) getUnusedPath(subdirectory, name, suffix string) (string, error) {
+	for _, kind := range [][2]string{
+		{keyDirectory, keyFileSuffix}, {keyDirectory, remoteKeyFileSuffix}, {contactDirectory, contactFileSuffix}, {accountDirectory, accountFileSuffix},
+	} {
+		path, err := p.getNamedPath(kind[0], name, kind[1])
+		if err != nil {
+			return "", err
+		}
+		if _, err := os.Lstat(path); err == nil {
+			return "", fmt.Errorf("name %q is in use: %s: %w", name, path, fs.ErrExist)
+		}
 	}
-	if _, err := os.Lstat(path); err == nil {
-		return fmt.Errorf("name %q is in use: %s: %w", name, path, fs.ErrExist)
-	}
-	return nil
+	return p.getNamedPath(subdirectory, name, suffix)
 }
 
 // loadNamedFiles calls load for each file NAME+suffix in directory, which may be missing.

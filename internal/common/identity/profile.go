@@ -28,6 +28,8 @@ const (
 //	client.pem               the client certificate
 //	client.key               its private key
 //	keys/NAME.key            owner, operator and authority keys
+//	keys/NAME.remote         the command that signs with a key that is held elsewhere
+//	accounts/NAME.json       the definitions of accounts
 //	contacts/NAME.address    other owners' addresses
 //	proofs/ledger-L/ID.json  the proof of each trade that ledger L saved
 type Profile struct {
@@ -86,11 +88,8 @@ func (p Profile) LoadCredentials() (Credentials, error) {
 
 // CreateKey generates and saves a key. If name is taken, the error matches fs.ErrExist.
 func (p Profile) CreateKey(name string) (ed25519.PrivateKey, error) {
-	path, err := p.KeyPath(name)
+	path, err := p.getUnusedPath(keyDirectory, name, keyFileSuffix)
 	if err != nil {
-		return nil, err
-	}
-	if err := p.checkNameUnused(contactDirectory, name, contactFileSuffix); err != nil {
 		return nil, err
 	}
 	key := GenerateKey()

@@ -40,7 +40,7 @@ var (
 		"internal/replica/rebuild",
 		"internal/replica/storage internal/replica/transport internal/replica/sharedmachine internal/clients/listing internal/clients/termsform internal/clients/following internal/clients/orderstore",
 		"internal/common/identity api/service",
-		"internal/common/buildinfo internal/common/connlimit internal/common/durable internal/common/heapsize internal/common/hostdial internal/common/logqueue internal/common/rawsocket internal/common/strictjson internal/common/timing",
+		"internal/common/buildinfo internal/common/commandsigner internal/common/connlimit internal/common/durable internal/common/heapsize internal/common/hostdial internal/common/logqueue internal/common/rawsocket internal/common/strictjson internal/common/timing",
 	}
 	pureLayers = []string{
 		"internal/replica",

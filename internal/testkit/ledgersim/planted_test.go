@@ -74,6 +74,14 @@ var termsBugs = []plantedBug{
 	{"reclaim_drops_terms", "required signers", "../../common/reclaim/replacement.go", " Terms: stranded.Terms,", ""},
 }
 
+// accountBugs let fewer members than the threshold act for an account.
+var accountBugs = []plantedBug{
+	{"one_member_suffices", soundness.ConditionsEnforced, rulesDirectory + "signature_batch.go", "b.valid[use.start:use.end]", "b.valid[use.start:use.start+1]"},
+	{"any_definition_fits", soundness.ConditionsEnforced, "../../../message/signatures.go", "if signature.Owner != *key {", "if signature.Owner = *key; false {"},
+	{"approval_is_not_bound", soundness.ConditionsEnforced, "../../../receipt/account.go", "accountKey[:]...), digest", "accountKey[:0]...), digest"},
+	{"issuer_trusts_account", soundness.ConditionsEnforced, rulesDirectory + "prepare_batch.go", "if ranges[index].end == 0 {", "if ranges[index].end == 0 && m.Signatures[index].Account == nil {"},
+}
+
 // scriptedBugs need the schedules of scripted_test.go. The first is one of the model.
 var scriptedBugs = []plantedBug{
 	{"settle_overrides_veto", soundness.ConditionsEnforced, rulesDirectory + "issuer/statements.go", " || r.step.outline.mode != receipt.ModeFast", ""},
@@ -99,6 +107,11 @@ func TestPlantedBugs(t *testing.T) {
 	for _, bug := range termsBugs {
 		converted := bug.convert("-run", "^TestTermsSeeds$", "-seeds", "30000", "-expected-failure", string(bug.violates))
 		converted.Name = "terms_" + bug.name
+		bugs = append(bugs, converted)
+	}
+	for _, bug := range accountBugs {
+		converted := bug.convert("-run", "^TestAccountSeeds$", "-seeds", "30000", "-expected-failure", string(bug.violates))
+		converted.Name = "account_" + bug.name
 		bugs = append(bugs, converted)
 	}
 	for _, bug := range scriptedBugs {

@@ -46,6 +46,15 @@ func TestTermsSeeds(t *testing.T) {
 	}
 }
 
+func TestAccountSeeds(t *testing.T) {
+	coverage := runSeedsFrom(t, sim.FirstAccountSeed+*firstSeed)
+	for _, name := range []string{"order.unsigned", "settled_account.owner", "settled_account.holder", "settled_account.owner_and_holder"} {
+		if coverage[name] == 0 && !t.Failed() {
+			t.Errorf("the coverage of %s is 0", name)
+		}
+	}
+}
+
 func runSeedsFrom(t *testing.T, first uint64) sim.Coverage {
 	pattern := regexp.MustCompile(*expectedFailure)
 	runSeed := func(seed uint64, trace io.Writer) (sim.Coverage, error) {

@@ -1,6 +1,8 @@
 package ledgersim
 
 import (
+	"cmp"
+
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
@@ -50,13 +52,15 @@ func (w *world) runAuthorityStep(id label.LedgerID) {
 func (w *world) redeemReceipt(id label.LedgerID, state receipt.State) {
 	request := message.Request{Kind: message.RequestRedeem, Input: state.AsInput()}
 	if state.Terms.HasLock() {
-		request.Holder = drawElement(w, receipt.PublicKey{}, sim.Holder(0), sim.Holder(1))
+		request.Holder = drawElement(w, receipt.PublicKey{}, sim.Holder(0), w.newTermsGenerator().GetHolder(1))
 	}
 	requestID := w.completeRequest(id, &request)
-	request.OwnerSignature, request.HolderSignature = symbolic.Signer(state.Owner).Sign(requestID), symbolic.Signer(request.Holder).Sign(requestID)
+	hasOwner, hasHolder := !w.hasAccounts || w.drawPercent(70), !w.hasAccounts || !request.HasHolder() || request.Holder == state.Owner || w.drawPercent(70)
+	sim.SetSignature(&request, &request.OwnerSignature, signOrForge(state.Owner, requestID, hasOwner))
+	sim.SetSignature(&request, &request.HolderSignature, signOrForge(request.Holder, requestID, hasHolder))
 	outcome := findOutcome(w.runRequestBlock(id, &request), requestID)
 	lacksHolder := state.Terms.HasLock() && !state.Terms.IsLockedTo(request.Holder) && !state.Terms.Lock.IsExpired(w.nodes[id].blockTime)
-	if outcome != nil && outcome.Kind == message.EventRedeemed && (lacksHolder || state.Terms.HasFreeze()) {
+	if outcome != nil && outcome.Kind == message.EventRedeemed && (!hasOwner || !hasHolder || lacksHolder || state.Terms.HasFreeze()) {
 		w.requireNoError(soundness.TermsEnforced.Errorf("ledger %d has redeemed receipt %v with terms %+v", id, state.ID, state.Terms))
 	}
 }
@@ -86,6 +90,11 @@ func (w *world) runSaleProbe(state receipt.State) {
 // countTerms takes a settled order.
 func (w *world) countTerms(order *knownOrder) {
 	for _, input := range order.Request.Order.Inputs {
+		for key := range input.Signers {
+			if key.IsAccount() {
+				w.coverage["settled_account."+cmp.Or(ruleNames[input.GetRule()], "owner")]++
+			}
+		}
 		if input.Authorization != nil {
 			w.coverage["settled_rule."+ruleNames[input.GetRule()]]++
 		}

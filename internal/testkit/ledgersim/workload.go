@@ -54,7 +54,23 @@ func (w *world) issueReceipts() {
 	}
 }
 
-func (w *world) drawOwner() receipt.PublicKey { return sim.Owner(w.random.IntN(w.ownerCount)) }
+func (w *world) drawOwner() receipt.PublicKey {
+	if w.hasAccounts && w.ownerCount > 1 && w.drawPercent(70) {
+		return sim.AccountKey(w.random.IntN(4))
+	}
+	return sim.Owner(w.random.IntN(w.ownerCount))
+}
+
+func (w *world) newTermsGenerator() sim.TermsGenerator {
+	return sim.TermsGenerator{Random: w.random, Manifest: w.manifest, HasAccounts: w.hasAccounts}
+}
+
+func signOrForge(key receipt.PublicKey, id receipt.OrderID, isSigned bool) message.OwnerSignature {
+	if isSigned {
+		return sim.SignAs(key, id)
+	}
+	return sim.ForgeSignature(key, id)
+}
 
 func (w *world) drawRecentOrder() *knownOrder { return w.orders[w.drawRecentIndex(len(w.orders))] }
 
@@ -74,7 +90,7 @@ func (w *world) drawActiveState(ledgers label.Set) (receipt.State, bool) {
 func (w *world) buildRandomOrder(first receipt.State) (receipt.Order, []receipt.State) {
 	order, inputs := w.buildOwnersOrder(first)
 	if w.hasTerms {
-		sim.TermsGenerator{Random: w.random, Manifest: w.manifest}.AddTerms(&order, inputs, w.nodes[first.Controller].clock)
+		w.newTermsGenerator().AddTerms(&order, inputs, w.nodes[first.Controller].clock)
 	}
 	return order, inputs
 }
@@ -141,11 +157,7 @@ func (w *world) addOrder(order receipt.Order, inputs []receipt.State, isSigned b
 	request := &message.Request{Kind: message.RequestOrder, Order: order}
 	added := &knownOrder{Order: byzantine.Order{ID: order.ComputeID(prooftest.Network), Request: request, Inputs: inputs}}
 	for _, owner := range order.AppendSigners(nil) {
-		signer := symbolic.Signer(owner)
-		if !isSigned {
-			signer = symbolic.NewSigner("stranger")
-		}
-		request.Signatures = append(request.Signatures, message.OwnerSignature{Owner: owner, Signature: signer.Sign(added.ID)})
+		request.Signatures = append(request.Signatures, signOrForge(owner, added.ID, isSigned))
 	}
 	w.orders, w.ordersByID[added.ID] = append(w.orders, added), added
 	w.outcomes.RecordOrder(added.ID, &request.Order, inputs, isSigned)
@@ -163,6 +175,11 @@ func (w *world) submitRandomOrder() {
 		return
 	}
 	unsigned, inputs := w.buildRandomOrder(first)
+	if w.hasAccounts && w.drawPercent(15) {
+		w.coverage["order.unsigned"]++
+		w.submitOrder(first.Controller, w.addForgedOrder(unsigned, inputs, false))
+		return
+	}
 	if !w.drawPercent(95) {
 		w.submitInvalidOrder(unsigned, inputs)
 		return
@@ -220,7 +237,8 @@ func (w *world) cancelOrder(order *knownOrder) {
 	named := drawElement(w, owner, owner, prooftest.Authority, stranger)
 	signer := drawElement(w, named, named, named, stranger)
 	request := message.Request{Kind: message.RequestCancel, CancelledOrder: order.Request.Order, Signer: named.PublicKey()}
-	request.OwnerSignature = signer.Sign(w.completeRequest(order.getHeader().Destination, &request))
+	requestID := w.completeRequest(order.getHeader().Destination, &request)
+	sim.SetSignature(&request, &request.OwnerSignature, signOrForge(request.Signer, requestID, signer == named))
 	order.mayBeCancelled = order.mayBeCancelled || signer == prooftest.Authority || signer != stranger && order.Request.Order.HasSigner(signer.PublicKey())
 	w.runRequestBlock(request.Ledger, &request)
 }

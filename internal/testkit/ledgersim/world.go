@@ -53,6 +53,8 @@ type world struct {
 	issuerCount, ownerCount int
 	// hasTerms adds locks, freezes and indivisible lots to the workload.
 	hasTerms bool
+	// hasAccounts adds owners and holders that are accounts, and requests that lack their thresholds.
+	hasAccounts bool
 	observations
 }
 
@@ -69,10 +71,10 @@ func convertPanic(cause any) violation {
 
 // RunSeed runs the schedule of seed, which has seed modulo 3 dishonest ledgers, and crashes
 // or retires up to three ledgers at random steps. An odd seed executes every block in partitions.
-// Receipts get terms from sim.FirstTermsSeed on. trace may be nil.
+// Receipts get terms from sim.FirstTermsSeed on, and accounts from sim.FirstAccountSeed on. trace may be nil.
 func RunSeed(seed uint64, trace io.Writer) (sim.Coverage, error) {
 	return runWorld(seed, trace, func(w *world) {
-		w.minParallelBytes, w.hasTerms = int(seed%2), seed >= sim.FirstTermsSeed
+		w.minParallelBytes, w.hasTerms, w.hasAccounts = int(seed%2), seed >= sim.FirstTermsSeed, seed >= sim.FirstAccountSeed
 		w.runRandomSchedule(int(seed % 3))
 	})
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/benchmark/calllog"
 	"github.com/tevora-clearing/tessera/internal/clients/tracking"
-	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/internal/testkit/soundness"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -74,13 +73,10 @@ func (c *Client) Submit(request message.Request, inputs []receipt.State) *Call {
 	if request.Kind.NeedsAuthoritySignature() {
 		request.OperatorSignature = AuthoritySigner().Sign(call.ID)
 	}
-	request.OwnerSignature = symbolic.Signer(request.Input.Owner).Sign(call.ID)
-	if request.Kind == message.RequestCancel {
-		request.OwnerSignature = symbolic.Signer(request.Signer).Sign(call.ID)
-	}
 	request.Signatures = nil
+	SetSignature(&request, &request.OwnerSignature, SignAs(cmp.Or(request.Signer, request.Input.Owner), call.ID))
 	for _, owner := range request.Order.AppendSigners(nil) {
-		request.Signatures = append(request.Signatures, message.OwnerSignature{Owner: owner, Signature: symbolic.Signer(owner).Sign(call.ID)})
+		request.Signatures = append(request.Signatures, SignAs(owner, call.ID))
 	}
 	call.Request, call.encoded = request, request.AppendTo(nil)
 	c.calls = append(c.calls, call)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -39,7 +38,7 @@ func (d *dishonestNetwork) createOrder(destination label.LedgerID, states []rece
 func (d *dishonestNetwork) signOrder(order *knownOrder) *knownOrder {
 	order.id = order.request.ComputeID(d.Manifest.Network)
 	for _, owner := range order.request.Order.AppendSigners(nil) {
-		order.request.Signatures = append(order.request.Signatures, message.OwnerSignature{Owner: owner, Signature: symbolic.Signer(owner).Sign(order.id)})
+		order.request.Signatures = append(order.request.Signatures, SignAs(owner, order.id))
 	}
 	order.isSigned = true
 	d.outcomes.RecordOrder(order.id, &order.request.Order, order.states, true)

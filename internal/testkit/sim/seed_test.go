@@ -18,6 +18,7 @@ var (
 	largeBlockSeedCount   = flag.Uint64("large-block-seeds", 20, "number of seeds of TestLargeBlockSeeds, and twice that of TestDishonestLargeBlockSeeds")
 	windowSeedCount       = flag.Uint64("window-seeds", 24, "number of seeds of TestWindowSeeds, and twice that of TestDishonestWindowSeeds")
 	partialCheckSeedCount = flag.Uint64("partial-check-seeds", 12, "number of honest and of dishonest seeds of TestPartialCheckSeeds")
+	accountSeedCount      = flag.Uint64("account-seeds", 6, "number of honest and of dishonest seeds of TestAccountSeeds")
 	termsSeedCount        = flag.Uint64("terms-seeds", 12, "number of honest and of dishonest seeds of TestTermsSeeds")
 	maxFailureCount       = flag.Int("max-failures", 1, "number of failed seeds after which TestSeeds stops")
 	printsTrace           = flag.Bool("print-trace", false, "run only the first seed, and print its trace")
@@ -78,6 +79,12 @@ func TestPartialCheckSeeds(t *testing.T) {
 func TestTermsSeeds(t *testing.T) {
 	for _, runSeed := range []func(uint64, io.Writer) (Coverage, error){RunSeed, RunDishonestSeed} {
 		runAndReportSeeds(t, func(seed uint64, trace io.Writer) (Coverage, error) { return runSeed(FirstTermsSeed+seed, trace) }, *termsSeedCount)
+	}
+}
+
+func TestAccountSeeds(t *testing.T) {
+	for _, runSeed := range []func(uint64, io.Writer) (Coverage, error){RunSeed, RunDishonestSeed} {
+		runAndReportSeeds(t, func(seed uint64, trace io.Writer) (Coverage, error) { return runSeed(FirstAccountSeed+seed, trace) }, *accountSeedCount)
 	}
 }
 

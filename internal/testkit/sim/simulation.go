@@ -36,7 +36,9 @@ const (
 // Options configures a Simulation. Start from DefaultOptions.
 type Options struct {
 	// HasTerms adds locks, freezes and indivisible lots to the random orders.
-	HasTerms    bool
+	HasTerms bool
+	// HasAccounts adds owners and holders that are accounts.
+	HasAccounts bool
 	Seed        uint64
 	LedgerCount int
 	// Policies are by ledger. Ledgers beyond it have the zero value.

@@ -16,10 +16,20 @@ const NoticePeriodSeconds = 1
 type TermsGenerator struct {
 	Random   *rand.Rand
 	Manifest *proof.Manifest
+	// HasAccounts makes the second holder an account.
+	HasAccounts bool
 }
 
 // Holder returns the key of the holder of locks with the given number. It owns nothing.
 func Holder(number int) receipt.PublicKey { return Owner(100 + number) }
+
+// GetHolder is Holder, unless HasAccounts replaces that.
+func (g TermsGenerator) GetHolder(number int) receipt.PublicKey {
+	if g.HasAccounts && number == 1 {
+		return AccountKey(1)
+	}
+	return Holder(number)
+}
 
 // AddTerms changes order, which consumes inputs, at time now. It keeps the inputs. SetFreezeTimes must follow.
 func (g TermsGenerator) AddTerms(order *receipt.Order, inputs []receipt.State, now receipt.Timestamp) {
@@ -59,7 +69,7 @@ func (g TermsGenerator) drawChange(header *receipt.OrderHeader, item *receipt.It
 		item.Owner, item.Terms = state.Owner, &receipt.Terms{Freeze: receipt.Freeze{Reference: "court order", Since: now}}
 	case draw < 4 && !state.Terms.HasLock() || draw == 1:
 		expiry := drawElement(g.Random, 0, now.Add(time.Duration(g.Random.Int64N(int64(4*time.Second)))))
-		item.Terms = &receipt.Terms{Lock: receipt.Lock{Holder: Holder(g.Random.IntN(2)), Purpose: receipt.PurposePledge, ExpiresAt: expiry}}
+		item.Terms = &receipt.Terms{Lock: receipt.Lock{Holder: g.GetHolder(g.Random.IntN(2)), Purpose: receipt.PurposePledge, ExpiresAt: expiry}}
 		return
 	default:
 		return
@@ -73,7 +83,7 @@ func (g TermsGenerator) drawBypass(rule receipt.Rule, state *receipt.State) *rec
 	rule = drawElement(g.Random, rule, receipt.RuleOwner, receipt.RuleExpiredLock, receipt.Rule(g.Random.IntN(int(receipt.RuleSeparate)+1)))
 	authorization := g.Manifest.NewAuthorization(rule, state)
 	if authorization != nil && g.Random.IntN(2) == 0 {
-		authorization.Signers[g.Random.IntN(len(authorization.Signers))] = drawElement(g.Random, state.Owner, Holder(0), Holder(1))
+		authorization.Signers[g.Random.IntN(len(authorization.Signers))] = drawElement(g.Random, state.Owner, Holder(0), g.GetHolder(1))
 	}
 	return authorization
 }
@@ -90,7 +100,7 @@ func SetFreezeTimes(order *receipt.Order) {
 // maybeAddTerms takes an order whose header is final.
 func (s *Simulation) maybeAddTerms(order *receipt.Order, inputs []receipt.State) {
 	if s.options.HasTerms {
-		TermsGenerator{s.Random, s.Manifest}.AddTerms(order, inputs, s.Now())
+		TermsGenerator{s.Random, s.Manifest, s.options.HasAccounts}.AddTerms(order, inputs, s.Now())
 		SetFreezeTimes(order)
 	}
 }

@@ -91,7 +91,12 @@ func (w *Workload) submitOperation() {
 
 func (w *Workload) drawItems(states []receipt.State) (items []receipt.Item) {
 	s := w.simulation
-	drawOwner := func() receipt.PublicKey { return Owner(s.Random.IntN(ownerCount)) }
+	drawOwner := func() receipt.PublicKey {
+		if s.options.HasAccounts && s.drawOneIn(2) {
+			return AccountKey(s.Random.IntN(len(accounts)))
+		}
+		return Owner(s.Random.IntN(ownerCount))
+	}
 	if len(states) > 1 && s.drawOneIn(2) {
 		return []receipt.Item{receipt.NewMerge(states, drawOwner())}
 	}

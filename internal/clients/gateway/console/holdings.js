@@ -1,3 +1,4 @@
+import { createAccountBadge, createMemberSection } from "./accounts.js";
 import { fetchResource } from "./api.js";
 import { createBadge, createElement, createHint, createLink, createNotice, createSection, groupBadges } from "./elements.js";
 import { createErrorNotice, createFailureNotice, listFailures } from "./errors.js";
@@ -14,7 +15,7 @@ const SUSPECT_ADVICE = "Such receipts are listed first. Open one to see what you
 
 /** @returns {Content[]} */
 function renderKeys() {
-  const rows = [...keyNames].map(([address, name]) => [createLink("holdings", address, name), createElement("code", {}, address)]);
+  const rows = [...keyNames].map(([address, name]) => [createElement("span", {}, createLink("holdings", address, name), " ", createAccountBadge(address)), createElement("code", {}, address)]);
   const hint = createHint("Choose an owner, or search for an address.");
   return [createElement("h1", {}, "Holdings"), createSection("Keys of this gateway", hint, createTable(["Name", "Address"], rows))];
 }
@@ -118,6 +119,7 @@ function renderHoldings(owner, asHolder, firstPage) {
       render: renderTotals,
     }),
     createSection("Live receipts", table),
+    createMemberSection(owner),
   ];
 }
 

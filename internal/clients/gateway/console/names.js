@@ -6,18 +6,24 @@ export let networkId = "";
 export let noticePeriodMs = 0;
 /** @type {string[]} */
 export let operatorNames = [];
-/** The names of the gateway's keys, by address. @type {Map<string, string>} */
+/** The names of the gateway's keys and accounts, by address. @type {Map<string, string>} */
 export let keyNames = new Map();
+
+/** The gateway's accounts, by address. @type {Map<string, Account>} */
+export let accountsByAddress = new Map();
 
 export async function loadNames() {
   /** @type {{network: string, notice_period_seconds: number, ledgers: {operator: string}[]}} */
   const network = await fetchResource(["network"]);
   /** @type {{keys: {name: string, address: string}[]}} */
   const { keys } = await fetchResource(["keys"], { limit: "10000" });
+  /** @type {{accounts: Account[]}} */
+  const { accounts } = await fetchResource(["accounts"], { limit: "10000" });
   networkId = network.network;
   noticePeriodMs = network.notice_period_seconds * 1000;
   operatorNames = network.ledgers.map((ledger) => ledger.operator);
-  keyNames = new Map(keys.map((key) => [key.address, key.name]));
+  keyNames = new Map([...accounts, ...keys].map((key) => [key.address, key.name]));
+  accountsByAddress = new Map(accounts.map((account) => [account.address, account]));
 }
 
 /** @param {number} ledger */

@@ -1,3 +1,4 @@
+import { createApprovalSections } from "./accounts.js";
 import { postFile } from "./api.js";
 import {
   createBadge,
@@ -68,6 +69,8 @@ function renderOrder({ order, signers }) {
     createStateSection("Before", order.items, "inputs"),
     createStateSection("After", order.items, "outputs"),
     createSection("Signers", createTable(["Key", "Role", "Signature"], signerRows)),
+    ...createApprovalSections("Approval", order.approvals),
+    ...createApprovalSections("Cancellation", order.cancel_approvals),
   ];
 }
 

@@ -38,6 +38,20 @@ interface OrderItem {
   outputs: OrderState[];
 }
 
+interface Account {
+  name: string;
+  address: string;
+  threshold: number;
+  members: string[];
+}
+
+interface Approval {
+  address: string;
+  threshold: number;
+  missing_count: number;
+  members: { address: string; signed: boolean }[];
+}
+
 interface DescribedOrder {
   order: {
     order_id: string;
@@ -50,6 +64,8 @@ interface DescribedOrder {
     earlier_release?: boolean;
     controller_unverified?: boolean;
     items: OrderItem[];
+    approvals?: Approval[];
+    cancel_approvals?: Approval[];
   };
   signers: { address: string; role: string; signed: boolean }[];
 }
