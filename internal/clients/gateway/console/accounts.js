@@ -17,7 +17,10 @@ export function createAccountBadge(address) {
 export function createMemberSection(owner) {
   const account = [...accountsByAddress.values()].find(({ name, address }) => owner === name || owner === address);
   if (!account) return "";
-  const rows = account.members.map((address) => [formatOwner(address) === address ? "" : formatOwner(address), createElement("code", {}, address)]);
+  const rows = account.members.map((address) => [
+    formatOwner(address) === address ? "" : formatOwner(address),
+    createElement("code", {}, address),
+  ]);
   return createSection("Members", createHint(`${formatThreshold(account)} must sign each order.`), createTable(["Name", "Address"], rows));
 }
 

@@ -15,7 +15,10 @@ const SUSPECT_ADVICE = "Such receipts are listed first. Open one to see what you
 
 /** @returns {Content[]} */
 function renderKeys() {
-  const rows = [...keyNames].map(([address, name]) => [createElement("span", {}, createLink("holdings", address, name), " ", createAccountBadge(address)), createElement("code", {}, address)]);
+  const rows = [...keyNames].map(([address, name]) => [
+    createElement("span", {}, createLink("holdings", address, name), " ", createAccountBadge(address)),
+    createElement("code", {}, address),
+  ]);
   const hint = createHint("Choose an owner, or search for an address.");
   return [createElement("h1", {}, "Holdings"), createSection("Keys of this gateway", hint, createTable(["Name", "Address"], rows))];
 }

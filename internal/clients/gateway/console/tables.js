@@ -36,7 +36,8 @@ export function createPagedTable({ columns, firstPage, emptyText, fetchPage, cre
   /** @param {ListPage} page */
   function showInexactness(page) {
     if ("inexact" in page && page.inexact) {
-      notice.textContent = "Receipts changed while this list was read. Its rows can show both the inputs and the outputs of a merge or split, or neither.";
+      notice.textContent =
+        "Receipts changed while this list was read. Its rows can show both the inputs and the outputs of a merge or split, or neither.";
     }
   }
   showInexactness(firstPage);

@@ -94,6 +94,23 @@ before(async () => {
 });
 after(() => network.stop());
 
+test("an account signs with its members, cancels, and moves to another", async () => {
+  const members = [await createOwner(), await createOwner(), await createOwner()];
+  const account = await callApi("createAccount", { body: { name: "treasury", threshold: 2, members } });
+  assert.deepEqual(await callApi("getAccount", { parameters: { account: account.address } }), account);
+  assert.deepEqual(await fetchAllPages("listAccounts", "accounts", {}), [account]);
+  await callApi("getAccount", { parameters: { account: "absent" }, status: 404 });
+  await callApi("createAccount", { body: { name: "treasury", threshold: 1, members }, status: 409 });
+  await callApi("createAccount", { body: { name: "nested", threshold: 1, members: ["treasury"] }, status: 400 });
+  await issueCopper(0, "treasury");
+  const migration = { parameters: { owner: "treasury" }, body: { to_owner: members[0] } };
+  const { files } = await callApi("migrateOwner", { ...migration, body: { ...migration.body, draft: true } });
+  const { order, file } = await callApi("signOrder", { body: files[0], parameters: { key: members[1], cancel: "true" } });
+  assert.deepEqual([order.approvals[0].missing_count, order.cancel_approvals[0].missing_count], [2, 1]);
+  assert.match((await callApi("cancelOrderFile", { body: file, status: 409 })).reason, /^cancelled/);
+  assert.equal((await callApi("migrateOwner", migration)).moved_count, 1);
+});
+
 test("issues, transfers, merges, reads a label, endorses, splits and redeems", async () => {
   const [seller, buyer] = [await createOwner(), await createOwner()];
   const { ledgers } = await callApi("getNetwork");
