@@ -63,7 +63,8 @@ func ParsePayload(encoded []byte) (Payload, error) {
 		Requests:   ReadList(&reader, "request", MaxRequests),
 		Deliveries: ReadList(&reader, "delivery", channel.MaxBlockDeliveries),
 	}
-	if payload.IsSerial = skipSerialMarker(&reader, encoded); reader.Len() > 0 {
+	payload.IsSerial = skipSerialMarker(&reader, encoded)
+	if reader.Len() > 0 {
 		payload.RulesVersion = reader.ReadUint8()
 		if err := ledger.CheckRulesVersion(payload.RulesVersion); err != nil {
 			return Payload{}, err

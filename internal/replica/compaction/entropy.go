@@ -28,12 +28,12 @@ var (
 	})
 )
 
-// streamCoder compresses streamText with zstd. The other streams have few repeats, so it only codes their bytes:
+// streamCoder compresses the first stream of a frame with zstd. The other streams have few repeats, so it only codes their bytes:
 // a stream is its size and its length-prefixed chunks, each a Huffman block unless that would be no smaller.
 type streamCoder struct{ huffman huff0.Scratch }
 
 func (c *streamCoder) appendStream(frame []byte, index int, stream []byte) []byte {
-	if index == streamText {
+	if index == columnText {
 		return codec.AppendBytes(frame, getCompressor().EncodeAll(stream, nil))
 	}
 	frame = codec.AppendCount(frame, len(stream))
@@ -58,7 +58,7 @@ func (c *streamCoder) compressChunk(chunk []byte) []byte {
 // readStream reverses appendStream, and reuses buffer.
 func (c *streamCoder) readStream(reader *codec.Reader, index int, buffer []byte) (stream []byte, err error) {
 	stream = buffer[:0]
-	if index == streamText {
+	if index == columnText {
 		return getDecompressor().DecodeAll(reader.ReadBytes(), stream)
 	}
 	size := int(reader.ReadBounded("stream size", math.MaxInt32))

@@ -4,30 +4,18 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/hashing"
 	"github.com/tevora-clearing/tessera/internal/common/preimage"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
-const (
-	idBytes  = len(receipt.ID{})
-	keyBytes = len(receipt.PublicKey{})
-	// fixedHeaderBytes has the deadline, destination, mode and allow_tainted of an order.
-	fixedHeaderBytes = wordBytes + 3
-	// modeOffset locates the byte with issuersFlag, which marks a header that ends with its issuers and routing key.
-	modeOffset, issuersFlag = wordBytes + 1, 0x80
-	// stateSuffixBytes has the owner, controller and origin of a state.
-	stateSuffixBytes = keyBytes + 1 + len(receipt.Origin{})
-	// hashedTransferCount keeps the inputs of one batch of hashes in the first-level cache.
-	hashedTransferCount = 64
-)
+// hashedTransferCount keeps the inputs of one batch of hashes in the first-level cache.
+const hashedTransferCount = 64
 
 // orderHasher derives the order IDs that a frame omits. It hashes the encoded orders without
 // validating them, so a stored frame does not depend on what a later release accepts.
 type orderHasher struct {
 	states, items, headers hashInputs
-	ignoresIssuers         bool
+	transfers              [hashedTransferCount]encodedTransfer
 }
 
 // hashInputs holds inputs that have the same domain tag, and reuses their memory.
@@ -59,53 +47,6 @@ type encodedTransfer struct {
 	namesIssuers                     bool
 }
 
-// split accepts any bytes, since a record may only resemble a transfer.
-func (t *encodedTransfer) split(order []byte, hasState, ignoresIssuers bool) {
-	t.namesIssuers = !ignoresIssuers && len(order) > modeOffset && order[modeOffset]&issuersFlag != 0
-	reader := codec.NewReader(order)
-	reader.ReadFixed(fixedHeaderBytes)
-	reader.ReadBytes() // trusted ledgers
-	reader.ReadBytes() // reference
-	if t.namesIssuers {
-		reader.ReadFixed(countMembers(reader.ReadBytes()) + 1) // A single transfer has an input count of 1 for each issuer.
-	}
-	t.header = reader.SliceFrom(0)
-	reader.ReadUint8() // item count
-	itemStart := reader.Offset()
-	isExtended := reader.ReadUint8()&extendedItemFlag != 0 && t.namesIssuers
-	reader.ReadUint8() // input count
-	if isExtended {
-		skipExtension(&reader)
-	}
-	reader.ReadFixed(keyBytes) // new owner
-	t.itemPrefix = nil
-	if reader.Err() == nil {
-		t.itemPrefix = reader.SliceFrom(itemStart)
-	}
-	t.input = reader.ReadFixed(reader.Len())
-	if hasState && len(t.input) > idBytes+stateSuffixBytes {
-		t.input, t.state = nil, t.input[1:]
-	}
-}
-
-// skipExtension skips the terms and the authorization of a transfer.
-func skipExtension(reader *codec.Reader) {
-	flags := reader.ReadUint8()
-	if flags&termsHaveLock != 0 {
-		reader.ReadFixed(keyBytes + 1 + wordBytes)
-	}
-	if flags&termsHaveFreeze != 0 {
-		reader.ReadBytes()
-		reader.ReadFixed(wordBytes)
-	}
-	if flags&termsHaveWarrant != 0 {
-		reader.ReadBytes()
-	}
-	if receipt.Rule(reader.ReadUint8()) != receipt.RuleOwner {
-		reader.ReadFixed(keyBytes * reader.ReadCount("signer", 1<<16))
-	}
-}
-
 // countMembers takes the bytes of an encoded label.Set.
 func countMembers(bitmap []byte) (count int) {
 	for _, members := range bitmap {
@@ -114,24 +55,27 @@ func countMembers(bitmap []byte) (count int) {
 	return count
 }
 
-// appendOrderIDs implements operationOrderIDs. The text starts with the network ID.
-func (h *orderHasher) appendOrderIDs(text []byte, transfers []transferRecord) []byte {
-	text = codec.AppendCount(text, len(transfers)*orderIDBytes)
-	for batch := range slices.Chunk(transfers, hashedTransferCount) {
-		var storage [hashedTransferCount]encodedTransfer
-		parts := storage[:len(batch)]
+// deriveOrderIDs sets the IDs of the orders of state.transfers, which are in text.
+func (h *orderHasher) deriveOrderIDs(network, text []byte, state *recordState) {
+	for batch := range slices.Chunk(state.transfers, hashedTransferCount) {
+		parts := h.transfers[:len(batch)]
 		for index, located := range batch {
-			parts[index].split(text[located.start:located.end], located.hasState, h.ignoresIssuers)
-		}
-		for index, digest := range h.hashOrders(text[:networkBytes], parts) {
-			if header := parts[index].header; parts[index].namesIssuers && len(header) > 0 {
-				digest[0] = header[len(header)-1] // the routing key
+			part := &parts[index]
+			part.header, part.itemPrefix = text[located.start:located.headerEnd], text[located.headerEnd+1:located.inputStart]
+			part.input, part.state, part.namesIssuers = text[located.inputStart:located.end], nil, part.header[modeOffset]&issuersFlag != 0
+			if located.hasState {
+				part.input, part.state = nil, part.input[1:]
 			}
-			deadline := text[batch[index].start:][:originOffset]
-			text = append(append(text, deadline...), digest[:orderIDBytes-originOffset]...)
+		}
+		for index, digest := range h.hashOrders(network, parts) {
+			header, id := parts[index].header, &state.orders[batch[index].orderIndex].id
+			*(*[originOffset]byte)(id[:]) = [originOffset]byte(header)
+			*(*[orderIDBytes - originOffset]byte)(id[originOffset:]) = [orderIDBytes - originOffset]byte(digest[:])
+			if parts[index].namesIssuers {
+				id[originOffset] = header[len(header)-1] // the routing key
+			}
 		}
 	}
-	return text
 }
 
 func (h *orderHasher) hashOrders(network []byte, transfers []encodedTransfer) [][hashBytes]byte {

@@ -42,6 +42,12 @@ func (s *outputStream) addShort(source *[shortBytes]byte, size int) {
 	*s = (*s)[:len(*s)+size]
 }
 
+// addPadding returns s with the capacity that an inputStream needs.
+func (s *outputStream) addPadding() []byte {
+	*s = slices.Grow(*s, paddingBytes)
+	return *s
+}
+
 func (s *outputStream) addUnsigned(value int) { *s = binary.AppendUvarint(*s, uint64(value)) }
 func (s *outputStream) addSigned(value int64) { *s = binary.AppendVarint(*s, value) }
 
@@ -66,8 +72,17 @@ func (s *inputStream) readBytes(size uint64) []byte {
 	return s.data[start:min(s.offset, len(s.data))]
 }
 
+func (s *inputStream) readByte() byte { return s.readShort(1)[0] }
+
 func (s *inputStream) readUnsigned() uint64 {
-	value, size := binary.Uvarint(getShort(s.data, s.offset)[:])
+	encoded := getShort(s.data, s.offset)
+	// A branch on the size would be unpredictable for the indexes of keys and strings.
+	if first, second := uint64(encoded[0]), uint64(encoded[1]); first&second < 0x80 {
+		isLong := first >> 7
+		s.skipBytes(1 + int(isLong))
+		return first&0x7f | second<<7&-isLong
+	}
+	value, size := binary.Uvarint(encoded[:])
 	s.skipBytes(max(size, 1))
 	return value
 }

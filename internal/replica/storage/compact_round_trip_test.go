@@ -24,8 +24,8 @@ func TestCompactionKeepsEveryBlock(t *testing.T) {
 
 func TestPlantedCodecBugKeepsTheLog(t *testing.T) {
 	planted.Run(t, []planted.Bug{{
-		Name: "decoder_drops_a_byte", File: "../compaction/field_decoder.go",
-		Old: "[:], context.plainWord)", New: "[:], context.plainWord>>8)",
+		Name: "decoder_drops_a_byte", File: "../compaction/record_decoder.go",
+		Old: "d.addShort(input.readShort(int(size)), int(size))", New: "input.readShort(int(size))\n\t\td.decodedBytes += int(size)",
 		TestArguments:  []string{".", "-run", "TestCompactionKeepsEveryBlock"},
 		ExpectedOutput: "the store runs with every block in the log",
 	}})

@@ -1,11 +1,10 @@
 package compaction
 
+// This is the format of earlierFrameCodec, which releases 9fe2ba7 and 877c948 wrote.
+//
 // A frame describes its text, the concatenated entries, by operations. Each is one byte,
 // which a run of plain text precedes, and produces one field. The high
 // bits of the byte are a fieldClass, and the low bits say where the field's bytes are.
-//
-// Most of the text is keys, IDs, hashes and signatures. A general compressor spends
-// its time searching them for matches, and cannot know that an order ID follows from its order.
 
 // fieldClass is the type of a field that is likely to repeat.
 type fieldClass byte
@@ -37,11 +36,10 @@ const (
 	// sourceFar takes from streamKeys an index into the distinct keys, or from
 	// streamReferences the distance from the cursor to a value.
 	sourceFar
-	// sourceNear plus a distance of up to maxNearDistance selects the value at that distance from
+	// sourceNear plus a distance of up to 6 selects the value at that distance from
 	// the cursor. Records that repeat the fields of an earlier one thus have equal operations.
-	sourceNear      = 8
-	maxNearDistance = 6 // covers the fields of one transfer
-	sourceMask      = changedPlainFlag - 1
+	sourceNear = 8
+	sourceMask = changedPlainFlag - 1
 )
 
 // addsValue reports whether a field joins the list of values, next to the other fields of its
@@ -82,12 +80,7 @@ const (
 	streamCount = 128
 )
 
-const (
-	orderIDBytes = 32
-	// originOffset is that of the receipt.Origin inside a receipt.OrderID.
-	originOffset = 8
-	contextBits  = 11
-)
+const contextBits = 11
 
 // operationContext is what last occurred with a sequence of four operations, whatever their sources.
 type operationContext struct {
@@ -97,12 +90,9 @@ type operationContext struct {
 	// plainStream is 0 until it is needed.
 	plainStream   uint8
 	nextOperation byte
-	nearDistance  int8 // Only the encoder uses it.
 }
 
-type textRange struct{ start, end uint32 }
-
-// frameState is what the encoder and the decoder both derive from the operations so far.
+// frameState is what the decoder derives from the operations so far.
 type frameState struct {
 	// values and keys are offsets in the text.
 	values, keys []uint32

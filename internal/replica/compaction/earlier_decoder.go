@@ -9,7 +9,7 @@ import (
 
 var errInvalidOperation = errors.New("an operation is unknown, or refers to a field that does not exist")
 
-// fieldDecoder executes the operations of a frame.
+// fieldDecoder executes the operations of a frame of earlierFrameCodec.
 type fieldDecoder struct {
 	// text has the size that the frame states, and a capacity of paddingBytes more.
 	text []byte
@@ -19,8 +19,7 @@ type fieldDecoder struct {
 	isInvalid    bool
 	frameState
 	streams [streamCount]inputStream
-	// appendOrderIDs implements operationOrderIDs.
-	appendOrderIDs func(text []byte, transfers []transferRecord) []byte
+	hasher  *orderHasher
 }
 
 // decodeText sets text, which has textBytes bytes in a valid frame.
@@ -177,7 +176,7 @@ func (d *fieldDecoder) decodeOrderIDs() {
 		d.isInvalid = true
 		return
 	}
-	d.decodedBytes = len(d.appendOrderIDs(d.text[:d.decodedBytes], d.transfers[d.hashedCount:]))
+	d.decodedBytes = len(d.hasher.appendEarlierOrderIDs(d.text[:d.decodedBytes], d.transfers[d.hashedCount:]))
 	if d.decodedBytes > len(d.text) {
 		return
 	}
