@@ -188,7 +188,7 @@ func (p *peer) secureConnection(dialed net.Conn) error {
 		return err
 	}
 	secured := tls.Client(socket, p.transport.config.Identity.NewDialConfig(p.id))
-	err = p.transport.runHandshake(secured)
+	err = p.transport.runHandshake(secured, socket)
 	// Package tls has no type for a received alert.
 	if err != nil && strings.HasSuffix(err.Error(), "no application protocol") {
 		return errOtherRelease

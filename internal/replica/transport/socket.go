@@ -24,6 +24,8 @@ var ciphertextBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // when the kernel's buffer is full, which crypto/tls would treat as fatal.
 type socket struct {
 	*rawsocket.Socket
+	// gate is nil outside the handshake.
+	gate handshakeGate
 	// detached is nil unless the Poller reads the socket. Read then returns EAGAIN,
 	// without a system call, once it has read readableBytes or has emptied the socket.
 	detached      *detachedSocket
@@ -45,6 +47,9 @@ func (s *socket) startBuffering() { s.isBuffering = true }
 
 // Write implements net.Conn.
 func (s *socket) Write(record []byte) (int, error) {
+	if s.gate != nil {
+		return s.gate.write(s.Socket, record)
+	}
 	if !s.isBuffering {
 		return s.Socket.Write(record)
 	}
@@ -97,6 +102,8 @@ func (s *socket) flush() error {
 // Read implements net.Conn. crypto/tls serializes its calls.
 func (s *socket) Read(data []byte) (int, error) {
 	switch {
+	case s.gate != nil:
+		return s.gate.read(s.Socket, data)
 	case s.detached == nil:
 		return s.ReadOnce(data, true)
 	case s.isDrained || s.readableBytes <= 0:

@@ -73,6 +73,7 @@ type Transport struct {
 
 	config            Config
 	pendingHandshakes *connlimit.Pool
+	handshakes        handshakeGate
 	remoteBurst       burstCounter
 	ctx               context.Context
 	cancel            context.CancelFunc
@@ -86,7 +87,7 @@ func New(config Config) *Transport {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Transport{
 		RemoteReads: newPoller(config.NotifyFrames), config: config, pendingHandshakes: connlimit.NewPool(maxPendingHandshakes),
-		ctx: ctx, cancel: cancel, peers: make(map[proof.ReplicaID]*peer),
+		handshakes: newHandshakeGate(), ctx: ctx, cancel: cancel, peers: make(map[proof.ReplicaID]*peer),
 	}
 }
 
@@ -134,7 +135,7 @@ func (t *Transport) acceptConnection(accepted net.Conn) error {
 		t.pendingHandshakes.SetActive(accepted, true)
 		return t.config.Identity.NewListenConfig(), nil
 	}})
-	if err := t.runHandshake(secured); err != nil {
+	if err := t.runHandshake(secured, socket); err != nil {
 		return err
 	}
 	switch state := secured.ConnectionState(); state.NegotiatedProtocol {
@@ -154,7 +155,13 @@ func (t *Transport) acceptConnection(accepted net.Conn) error {
 	return errors.New("the peer named no application protocol")
 }
 
-func (t *Transport) runHandshake(secured *tls.Conn) error {
+func (t *Transport) runHandshake(secured *tls.Conn, socket *socket) error {
+	socket.gate = t.handshakes
+	t.handshakes.enter()
+	defer func() {
+		t.handshakes.leave()
+		socket.gate = nil
+	}()
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
 	return secured.HandshakeContext(ctx)
