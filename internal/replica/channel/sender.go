@@ -106,15 +106,25 @@ func (e *Endpoint) updateSenders(now clock.Instant, isNewView bool) {
 			sender.sendTime = clock.Never
 		} else {
 			e.updateSendTimer(now, peer, sender)
-			if isNewView {
-				// A new leader sends at once, because the peer learns from the view of the delivery's
-				// certificate which replica to send to. The peer's followers get an acknowledgement,
-				// because one site can have the previous leaders of both ledgers.
-				sender.sendTime, sender.repeatTime = now, now
-				sender.waitingSenders |= (1<<proof.ReplicaCount - 1) &^ (1 << proof.LeaderIndex(peer.view))
-			}
+		}
+		if isNewView {
+			e.announceView(now, peer, sender)
 		}
 		e.nextDue = min(e.nextDue, sender.getDueTime())
+	}
+}
+
+// announceView makes a new leader send at once, because the peer learns from the view of the delivery's certificate
+// which replica to send to. One site can have the previous leaders of both ledgers, so each replica also sends an
+// acknowledgement to the peer's replica with its own index. Gossip has connected those two, and at least two such pairs are honest.
+func (e *Endpoint) announceView(now clock.Instant, peer *peerState, sender *sender) {
+	isLeader := e.getRank() == 0
+	if isLeader {
+		sender.sendTime = now
+	}
+	if !isLeader || e.config.ID.Index != proof.LeaderIndex(peer.view) {
+		sender.repeatTime = now
+		sender.waitingSenders |= 1 << e.config.ID.Index
 	}
 }
 
