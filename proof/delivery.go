@@ -92,7 +92,7 @@ func ParseDelivery(encoded []byte) (*Delivery, error) {
 		delivery Delivery
 		batches  [2]Batch
 		steps    [1]HashStep
-		path     [6]Hash
+		path     [8]Hash
 	})
 	delivery := &storage.delivery
 	delivery.Batches, delivery.Steps, delivery.LeafPath.Hashes = storage.batches[:], storage.steps[:], storage.path[:]

@@ -36,6 +36,8 @@ type Counters struct {
 	DeliveriesSent, AcknowledgementsSent, Retransmissions uint64
 	// DeliveriesRejected were malformed, misaddressed, invalid, over a queue limit or from a penalized replica.
 	DuplicatesReceived, DeliveriesRejected uint64
+	// DeliveriesCombined were received, and entered a block under the proof of a later one.
+	DeliveriesCombined uint64
 }
 
 // Endpoint is one replica's end of its ledger's channels. It acts only on
@@ -82,7 +84,9 @@ type Endpoint struct {
 	isForwardDue bool
 	// maxForwardBytes is the size of that window.
 	maxForwardBytes int
-	cursors         []cursor // Reused by each selection.
+	// maxCombinedBytes follows the limit of the last selection.
+	maxCombinedBytes int
+	cursors          []cursor // Reused by each selection.
 }
 
 // NewEndpoint returns the Endpoint of a ledger at genesis. After a restart,

@@ -18,6 +18,8 @@ const MaxBlockDeliveries = 1024
 func (e *Endpoint) SelectDeliveries(maxBytes int) []*proof.Delivery {
 	e.finishVerification()
 	e.verification.dueCount, e.verification.dueBytes = 0, 0
+	e.maxCombinedBytes = min(e.options.DeliveryBytes, maxBytes) / combinedBytesDivisor
+	e.combineEntries()
 	entries := e.selectEntries(maxBytes)
 	if !e.verifyEntries(entries) {
 		// A forged delivery can displace genuine ones, so remove all forged ones and select again.

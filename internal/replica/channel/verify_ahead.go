@@ -24,6 +24,7 @@ func (e *Endpoint) maybeStartVerification() {
 	if v.isRunning || v.dueCount < backgroundDeliveries && v.dueBytes < backgroundBytes {
 		return
 	}
+	e.combineEntries()
 	var entries []*entry
 	for index := range e.queues {
 		entries = append(entries, e.queues[index].entries...)
