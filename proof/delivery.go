@@ -74,7 +74,7 @@ func (d *Delivery) decode(reader *codec.Reader) {
 	for index := range d.Batches {
 		batch := &d.Batches[index]
 		batch.Time = receipt.Timestamp(reader.ReadUint64())
-		batch.Messages = make([][]byte, reader.ReadCount("message", MaxBatchMessages))
+		batch.Messages = codec.Resize(batch.Messages, reader.ReadCount("message", MaxBatchMessages))
 		for messageIndex := range batch.Messages {
 			batch.Messages[messageIndex] = reader.ReadBytes()
 		}
@@ -83,6 +83,16 @@ func (d *Delivery) decode(reader *codec.Reader) {
 	if len(d.Encoded) > MaxDeliveryBytes {
 		reader.Failf("delivery has %d bytes, limit is %d", len(d.Encoded), MaxDeliveryBytes)
 	}
+}
+
+// Decode reads exactly one Delivery into d, reusing d's slices.
+func (d *Delivery) Decode(encoded []byte) error {
+	reader := codec.NewReader(encoded)
+	d.decode(&reader)
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("parse delivery: %w", err)
+	}
+	return nil
 }
 
 // ParseDelivery decodes exactly one Delivery.
@@ -96,10 +106,8 @@ func ParseDelivery(encoded []byte) (*Delivery, error) {
 	})
 	delivery := &storage.delivery
 	delivery.Batches, delivery.Steps, delivery.LeafPath.Hashes = storage.batches[:], storage.steps[:], storage.path[:]
-	reader := codec.NewReader(encoded)
-	delivery.decode(&reader)
-	if err := reader.Finish(); err != nil {
-		return nil, fmt.Errorf("parse delivery: %w", err)
+	if err := delivery.Decode(encoded); err != nil {
+		return nil, err
 	}
 	return delivery, nil
 }

@@ -28,8 +28,8 @@ func ComputeContentsDigest(block []byte) ContentsDigest { return hashContents(re
 func removeAllProofs(block []byte) (parts [][]byte, outlines []byte) {
 	var remover proofRemover
 	parts = rewriteDeliveries(block, func(encoded []byte) (prefix, suffix []byte) {
-		delivery, err := proof.ParseDelivery(encoded)
-		if err != nil {
+		delivery := &remover.delivery
+		if delivery.Decode(encoded) != nil {
 			return nil, encoded
 		}
 		outlines = appendOutline(outlines, delivery)

@@ -50,7 +50,9 @@ type channelPosition struct {
 type proofRemover struct {
 	// successors has the start of each sender's next delivery, if the previous one may depend on it.
 	successors map[label.LedgerID]channelPosition
-	prefix     []byte
+	// delivery and prefix are reused for each delivery.
+	delivery proof.Delivery
+	prefix   []byte
 	// outlines are those of the deliveries in the last input of compactBlock.
 	outlines []byte
 }
@@ -109,8 +111,8 @@ func measureList(values [][]byte) int {
 // compactDelivery returns a prefix that is valid until the next call, and a suffix of encoded.
 // The suffix is nil for a delivery that has only an acknowledgement.
 func (r *proofRemover) compactDelivery(encoded []byte) (prefix, suffix []byte) {
-	delivery, err := proof.ParseDelivery(encoded)
-	if err != nil {
+	delivery := &r.delivery
+	if delivery.Decode(encoded) != nil {
 		clear(r.successors) // RestoreProof cannot read past this block.
 		return nil, encoded
 	}
@@ -140,7 +142,8 @@ func (r *proofRemover) removeProof(delivery *proof.Delivery) (prefix, suffix []b
 	sender := delivery.Sender()
 	r.prefix = delivery.AppendPrefix(r.prefix[:0], len(delivery.Batches))
 	suffix = delivery.Encoded[len(r.prefix):]
-	delivery.ChannelProof, delivery.Links = proof.ChannelProof{}, proof.Links{}
+	delivery.ChannelProof = proof.ChannelProof{Steps: delivery.Steps[:0], LeafPath: proof.MerklePath{Hashes: delivery.LeafPath.Hashes[:0]}}
+	delivery.Links = proof.Links{Bodies: delivery.Links.Bodies[:0]}
 	// A certificate decodes only if its signers are a quorum.
 	delivery.Certified.Header.Ledger, delivery.Certified.Certificate.Signers = sender, 1<<proof.QuorumSize-1
 	r.prefix = delivery.AppendPrefix(r.prefix[:0], len(delivery.Batches))
