@@ -65,6 +65,23 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Replica {{ $labels.ledger }}/{{ $labels.replica }} is still copying history from its peers; replace none of their disks."
+      - alert: TesseraBucketBacklog
+        expr: min_over_time(tessera_bucket_backlog_bytes[15m]) > 0 or min_over_time(tessera_bucket_unindexed_blocks[15m]) > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "Replica {{ $labels.ledger }}/{{ $labels.replica }} is behind with its uploads to object storage, and cannot free its disk."
+      - alert: TesseraBucketUnavailable
+        expr: tessera_bucket_unavailable == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Replica {{ $labels.ledger }}/{{ $labels.replica }} cannot use its object storage, and answers no old query."
+      - alert: TesseraBucketDamaged
+        expr: max_over_time(tessera_bucket_damaged_blocks[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "Objects of replica {{ $labels.ledger }}/{{ $labels.replica }} are lost or damaged; find out why before the other buckets lose theirs."
       - alert: TesseraStepsParked
         expr: min_over_time(tessera_records{kind="parked_steps"}[10m]) > 1000
         labels: { severity: warning }

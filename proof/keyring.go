@@ -136,6 +136,11 @@ func (k *Keyring) CurrentKey(replica ReplicaID) (key receipt.PublicKey, found bo
 	return keys[replica.Index], true
 }
 
+// HasHadKey reports whether key is or was that of replica, as far as k knows.
+func (k *Keyring) HasHadKey(replica ReplicaID, key receipt.PublicKey) bool {
+	return replica.Index < ReplicaCount && slices.ContainsFunc(k.getEpochs(replica.Ledger), func(epoch keyEpoch) bool { return epoch.keys[replica.Index] == key })
+}
+
 // KeysAt returns the keys and the epoch that sign at height, as far as k knows.
 func (k *Keyring) KeysAt(ledger label.LedgerID, height uint64) (keys ReplicaKeys, epoch uint32, found bool) {
 	epochs := k.getEpochs(ledger)

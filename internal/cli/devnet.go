@@ -15,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tevora-clearing/tessera/internal/common/objectstore"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
@@ -44,7 +45,8 @@ func (c *devnetCommand) addCreationFlags(command *cobra.Command) {
 	flags.IntVar(&c.options.LedgerCount, "ledgers", 4, "number of ledgers, each of four replicas")
 	addPolicyFlags(command, &c.options.Policies, proof.DefaultPolicies())
 	addNoticePeriodFlag(command, &c.options.NoticePeriod)
-	flags.Var(&c.options.RetentionSize, "retention-size", "archive size per replica above which old history is deleted, such as 256MiB (default: keep all)")
+	flags.Var(&c.options.RetentionSize, "retention-size", "archive size per replica above which old history is deleted, such as 256MiB; with --archive-url, only its local copy is (default: keep all, or 10GiB)")
+	flags.StringVar(&c.options.ArchiveURL, "archive-url", "", "object storage for all history: s3://BUCKET/PREFIX?endpoint=URL or file:///DIRECTORY")
 	flags.BoolVar(&c.options.BufferedIO, "buffered-io", false, "use the page cache instead of direct I/O for logs and snapshots")
 	flags.StringVar(&c.options.DataRoot, "data-root", "", "parent of the data directories (default: DIR/data)")
 	flags.IntVar(&c.options.BasePort, "base-port", 0, "first of two ports per replica (default: free ports for 'up', 7000 for 'plan')")
@@ -115,6 +117,9 @@ func (c *devnetCommand) createNetwork() (network *devnet.Network, err error) {
 	if c.options.LedgerCount < 1 || c.options.LedgerCount > label.MaxLedgers {
 		return nil, newUsageError("--ledgers is %d, expected 1 to %d", c.options.LedgerCount, label.MaxLedgers)
 	}
+	if err := c.checkArchiveURL(); err != nil {
+		return nil, err
+	}
 	if c.options.DataRoot != "" {
 		c.options.DataRoot, err = filepath.Abs(c.options.DataRoot)
 		if err != nil {
@@ -123,6 +128,14 @@ func (c *devnetCommand) createNetwork() (network *devnet.Network, err error) {
 	}
 	c.env.printProgress("Creating %d ledgers in %s", c.options.LedgerCount, c.env.directory)
 	return devnet.Create(c.env.directory, c.options)
+}
+
+// checkArchiveURL precedes every message that quotes the flag.
+func (c *devnetCommand) checkArchiveURL() error {
+	if _, err := objectstore.ParseLocation(c.options.ArchiveURL); c.options.ArchiveURL != "" && err != nil {
+		return newUsageError("--archive-url: %v", err)
+	}
+	return nil
 }
 
 func (c *devnetCommand) openNetwork() (*devnet.Network, error) {
@@ -139,6 +152,9 @@ func (c *devnetCommand) openNetwork() (*devnet.Network, error) {
 
 // openOrCreateNetwork refuses flags that an existing network would ignore.
 func (c *devnetCommand) openOrCreateNetwork(command *cobra.Command) (*devnet.Network, error) {
+	if err := c.checkArchiveURL(); err != nil {
+		return nil, err
+	}
 	network, err := c.openNetwork()
 	if errors.Is(err, fs.ErrNotExist) && c.host == devnet.LoopbackHost {
 		return c.createNetwork()
@@ -159,6 +175,7 @@ func (c *devnetCommand) openOrCreateNetwork(command *cobra.Command) (*devnet.Net
 		"require-confirmed": c.options.Policies.RequireConfirmed == first.Policies.RequireConfirmed,
 		"notice-period":     (c.options.NoticePeriod + time.Second - 1).Truncate(time.Second) == network.Manifest.GetNoticePeriod(),
 		"retention-size":    c.options.RetentionSize == config.RetentionSize,
+		"archive-url":       c.options.ArchiveURL == config.ArchiveURL,
 		"buffered-io":       c.options.BufferedIO == config.BufferedIO,
 		"data-root":         dataRoot == filepath.Dir(config.DataDirectory),
 		"base-port":         strconv.Itoa(c.options.BasePort) == basePort,

@@ -32,7 +32,7 @@ func newReplicaAdoptCommand(env *environment) *cobra.Command {
 	skippedLedgers := flags.UintSlice("skip-ledger", nil, "number of a retired or unreachable ledger not to wait for; may be repeated")
 	skippedReplica := flags.Uint8("skip-replica", 0, "index of a peer not to wait for, because its key is lost")
 	allowsEmptyArchive := flags.Bool("without-archive", false, "accept an archive that lacks its first blocks; history that no peer has is lost")
-	command.RunE = func(*cobra.Command, []string) error {
+	command.RunE = func(command *cobra.Command, _ []string) error {
 		if !flags.Changed("height") {
 			return newUsageError("--height is required: the ledger's last height before it stopped")
 		}
@@ -52,9 +52,17 @@ func newReplicaAdoptCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		remoteBlocks, err := config.ReadBucketHeights(command.Context())
+		if err != nil && !*allowsEmptyArchive {
+			return fmt.Errorf("%w; make it reachable, or pass --without-archive", err)
+		}
+		options.RemoteBlocks = remoteBlocks
 		// Pruning can leave a small archive too, so with a retention size only a separate directory is suspect.
 		if (config.ArchiveDirectory != "" || config.RetentionSize == 0) && !*allowsEmptyArchive {
 			options.MinHistoryBytes = cmp.Or(int64(config.RetentionSize)/2, math.MaxInt64)
+		}
+		if config.ArchiveURL != "" && !*allowsEmptyArchive {
+			options.MinHistoryBytes = math.MaxInt64
 		}
 		result, err := server.AdoptDataDirectory(config, options)
 		if err != nil {

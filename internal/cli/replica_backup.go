@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -32,7 +33,7 @@ func loadStorageIdentity(configPath string) (config server.Config, identity stri
 	return config, config.StorageOptions(genesis).Identity, nil
 }
 
-type copyFunc func(data, backup storage.FS, identity string, reportBytes func(int)) (storage.Summary, error)
+type copyFunc func(ctx context.Context, config server.Config, backup storage.FS, identity string, reportBytes func(int)) (storage.Summary, error)
 
 // setCopyAction makes command copy between a replica's data directory and the
 // backup directory that backupFlag names.
@@ -49,7 +50,7 @@ func (env *environment) setCopyAction(command *cobra.Command, backupFlag string,
 			return err
 		}
 		addProgress, endProgress := env.startProgressBar("Copying", -1)
-		summary, err := copyData(config.LocateVolumes(), storage.NewDirectoryFS(*backupPath), identity, addProgress)
+		summary, err := copyData(command.Context(), config, storage.NewDirectoryFS(*backupPath), identity, addProgress)
 		endProgress()
 		if err != nil {
 			return fmt.Errorf("%s of %s with --%s %s: %w", command.Name(), config.DataDirectory, backupFlag, *backupPath, err)
@@ -69,8 +70,8 @@ func newBackupCommand(env *environment) *cobra.Command {
 	return env.setCopyAction(&cobra.Command{
 		Use:   "backup --config FILE --output DIRECTORY",
 		Short: "Copy a running or stopped replica's data to a new directory, or update an earlier backup",
-	}, "output", func(data, backup storage.FS, _ string, reportBytes func(int)) (storage.Summary, error) {
-		return storage.Backup(data, backup, reportBytes)
+	}, "output", func(_ context.Context, config server.Config, backup storage.FS, _ string, reportBytes func(int)) (storage.Summary, error) {
+		return storage.Backup(config.LocateVolumes(), backup, reportBytes)
 	})
 }
 
@@ -81,11 +82,15 @@ func newRestoreCommand(env *environment) *cobra.Command {
 		Short: "Fill a replica's missing or empty data directory from a backup",
 		Long: "Fill a replica's missing or empty data directory from a backup of any replica of its ledger.\n" +
 			"The replica then signs nothing until it has caught up with the other three, so it cannot fork the ledger.",
-	}, "input", func(data, backup storage.FS, identity string, reportBytes func(int)) (storage.Summary, error) {
+	}, "input", func(ctx context.Context, config server.Config, backup storage.FS, identity string, reportBytes func(int)) (storage.Summary, error) {
 		if isSnapshotOnly {
-			return storage.RestoreSnapshot(backup, data, identity, reportBytes)
+			return storage.RestoreSnapshot(backup, config.LocateVolumes(), identity, reportBytes)
 		}
-		return storage.Restore(backup, data, identity, reportBytes)
+		remoteBlocks, err := config.ReadBucketHeights(ctx)
+		if err != nil {
+			env.printProgress("Copying all of the backup, because object storage cannot be read: %s", escapeText(err.Error()))
+		}
+		return storage.Restore(backup, config.LocateVolumes(), identity, reportBytes, remoteBlocks...)
 	})
 	command.Flags().BoolVar(&isSnapshotOnly, "snapshot-only", false, "keep the data directory, and replace only its lost or damaged snapshot")
 	return command

@@ -45,6 +45,8 @@ type Options struct {
 	NoticePeriod time.Duration
 	// RetentionSize bounds each replica's archive. Zero keeps all history.
 	RetentionSize server.ByteSize
+	// ArchiveURL sets each replica's server.Config.ArchiveURL.
+	ArchiveURL string
 	// BufferedIO sets each replica's server.Config.BufferedIO.
 	BufferedIO bool
 	// DataRoot is the absolute path of the data directories' parent on every host.
@@ -136,7 +138,7 @@ func (n *Network) createLedger(ledger int, options Options, placement placement)
 		config.GenesisFile, config.ManifestFile = "../../"+genesisFileName, identity.Profile{Directory: "../.."}.ManifestPath()
 		config.DataDirectory = filepath.Join(cmp.Or(options.DataRoot, "../../data"), formatReplicaName(id))
 		config.MonitorAddress, config.Profiling, config.RetentionSize = formatAddress(LoopbackHost, port+1), true, options.RetentionSize
-		config.SharedMachine, config.BufferedIO = placement.replicaCounts[host] > 1, options.BufferedIO
+		config.SharedMachine, config.BufferedIO, config.ArchiveURL = placement.replicaCounts[host] > 1, options.BufferedIO, options.ArchiveURL
 		// On its own machine, a host name often resolves to a loopback address.
 		if net.ParseIP(host) == nil && host != "localhost" {
 			config.ListenAddress = formatAddress("", port)

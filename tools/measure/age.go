@@ -136,8 +136,7 @@ func runLookups(ctx context.Context, n *network, _ parameters, result *summary) 
 		return err
 	}
 	defer reader.Client.Close()
-	figures := &lookupFigures{TransferCount: n.transferCount, Milliseconds: map[string]float64{}, Ratios: map[string]float64{}}
-	figures.ReplicaDiskMiB = sumValues(measureDisk(n.GetReplicaStatus(ctx, proof.ReplicaID{Ledger: busiestLedger}).DataDirectory)) >> 20
+	figures := n.newLookupFigures(ctx)
 	result.Lookups = figures
 	timeLookup := func(name string, count int, lookUp func(context.Context, *client.Client) error) error {
 		return figures.addMedian(name, count, func() (time.Duration, error) {
@@ -153,13 +152,23 @@ func runLookups(ctx context.Context, n *network, _ parameters, result *summary) 
 		timeLookup("whole_feed", 1, n.firstOrder.readFeed),
 		figures.addMedian("start", startRepeatCount, func() (time.Duration, error) { return n.timeReplicaStart(ctx) }),
 	)
+	n.addLookupRatios(figures)
+	return err
+}
+
+func (n *network) newLookupFigures(ctx context.Context) *lookupFigures {
+	figures := &lookupFigures{TransferCount: n.transferCount, Milliseconds: map[string]float64{}, Ratios: map[string]float64{}}
+	figures.ReplicaDiskMiB = sumValues(measureDisk(n.GetReplicaStatus(ctx, proof.ReplicaID{Ledger: busiestLedger}).DataDirectory)) >> 20
+	return figures
+}
+
+func (n *network) addLookupRatios(figures *lookupFigures) {
 	for name, first := range n.firstLookups {
 		figures.Ratios[name] = computeRatio(figures.Milliseconds[name], first)
 	}
 	if n.firstLookups == nil {
 		n.firstLookups = figures.Milliseconds
 	}
-	return err
 }
 
 // timeReplicaStart stops a follower of the busiest ledger, and times its start until it is ready.

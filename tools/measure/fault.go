@@ -54,6 +54,8 @@ type faultFigures struct {
 	SecondsToNormal float64 `json:"seconds_to_normal"`
 	// RecoverySeconds runs from the end of the fault until all replicas are ready.
 	RecoverySeconds float64 `json:"recovery_seconds"`
+	// HistorySeconds runs until those of the busiest ledger also have their history, which /ready reports. It needs flag -bucket.
+	HistorySeconds float64 `json:"history_seconds,omitempty"`
 }
 
 func buildFaultFigures(output *generatorOutput, start, end time.Time) *faultFigures {
@@ -82,7 +84,7 @@ func buildFaultFigures(output *generatorOutput, start, end time.Time) *faultFigu
 
 // runWithFault calls beginFault a third into the standard workload.
 func (n *network) runWithFault(ctx context.Context, p parameters, result *summary, beginFault func() (endFault func() error, err error)) error {
-	var start, end, recovered time.Time
+	var start, end, recovered, historyCopied time.Time
 	third := convertSeconds(p.seconds) / 3
 	output, err := n.runLoad(ctx, n.getNextWorkload(p.rate, p.seconds), result, func() error {
 		timing.Sleep(ctx, third)
@@ -96,11 +98,16 @@ func (n *network) runWithFault(ctx context.Context, p parameters, result *summar
 		endErr := endFault()
 		result.ReplicaExits, err = n.recoverReplicas(ctx)
 		recovered = time.Now()
+		if err == nil && *usesBucket {
+			err = n.waitForHistory(ctx)
+			historyCopied = time.Now()
+		}
 		return errors.Join(endErr, err)
 	})
 	if output != nil && !end.IsZero() {
 		result.Fault = buildFaultFigures(output, start, end)
 		result.Fault.RecoverySeconds = roundToHundredths(recovered.Sub(end).Seconds())
+		result.Fault.HistorySeconds = roundToHundredths(max(historyCopied.Sub(end), 0).Seconds())
 	}
 	return err
 }

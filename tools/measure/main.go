@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
 )
@@ -34,6 +35,8 @@ var (
 	devnetFlags     = flag.String("devnet-flags", "", "further flags of 'devnet up'")
 	devnetCPUs      = flag.String("devnet-cpus", "", "start the devnet on this CPU list of taskset; load generators and restarted replicas use the CPUs of measure")
 	gatewayCPUs     = flag.String("gateway-cpus", "", "start the gateway on this CPU list of taskset")
+	usesBucket      = flag.Bool("bucket", false, "keep the history in SeaweedFS, which must be in TESSERA_SEAWEEDFS or on the PATH")
+	bucketDelay     = flag.Duration("bucket-delay", 30*time.Millisecond, "added to each request to the bucket")
 	runFlags        = flag.String("run-flags", "", "further flags of 'bench run'")
 	reportPath      = flag.String("report", "", "also write the whole report of the last 'bench run' to this file")
 
@@ -85,7 +88,7 @@ func runScenarios(ctx context.Context, arguments []string, output io.Writer) (er
 		return fmt.Errorf("start the devnet: %w", err)
 	}
 	// Only lookups needs this order. Without it, measure needs no SDK that matches the binary.
-	if slices.ContainsFunc(steps, func(next step) bool { return strings.HasPrefix(next.text, "lookups") }) {
+	if slices.ContainsFunc(steps, func(next step) bool { return strings.Contains(next.text, "lookups") }) {
 		n.firstOrder, err = n.createLookupTarget(ctx)
 		if err != nil {
 			return fmt.Errorf("submit the first order: %w", err)

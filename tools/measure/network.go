@@ -34,6 +34,8 @@ const (
 // network is the devnet that all scenarios of a run share.
 type network struct {
 	*chaos.Cluster
+	// objects is nil without flag -bucket.
+	objects   *objectStorage
 	isStarted bool
 	exitCount int
 	// traceCount counts the traces so far, and transferCount their timed transfers.
@@ -67,9 +69,17 @@ func (n *network) startProcesses(ctx context.Context, parent string) error {
 	if err := os.Setenv(directoryVariable, directory); err != nil {
 		return err
 	}
+	flags := *devnetFlags
+	if *usesBucket {
+		objects, err := startObjectStorage(ctx, filepath.Join(parent, "bucket"))
+		if err != nil {
+			return err
+		}
+		n.objects, flags = objects, flags+" --archive-url "+objects.proxy.FormatURL("measure")
+	}
 	n.isStarted = true
 	// The policy is explicit, because its default differs between versions.
-	err := newPinnedCommand(ctx, *devnetCPUs, fmt.Sprintf("devnet up --detach --require-confirmed --ledgers %d %s", *ledgerCount, *devnetFlags)).Run()
+	err := newPinnedCommand(ctx, *devnetCPUs, fmt.Sprintf("devnet up --detach --require-confirmed --ledgers %d %s", *ledgerCount, flags)).Run()
 	if err != nil {
 		return err
 	}
@@ -83,6 +93,9 @@ func (n *network) startProcesses(ctx context.Context, parent string) error {
 }
 
 func (n *network) stopProcesses() error {
+	if n.objects != nil {
+		defer n.objects.stop()
+	}
 	if !n.isStarted {
 		return nil
 	}

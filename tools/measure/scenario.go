@@ -63,6 +63,8 @@ var scenarios = map[string]scenario{
 	"idle-chain":     runIdleChain,
 	"search":         runSearch,
 	"age":            runAging,
+	"cold-lookups":   runColdLookups,
+	"local-disk":     runLocalDisk,
 	"lookups":        runLookups,
 	"gateway":        runGateway,
 	"gateway-steady": runSteadyGateway,
@@ -125,6 +127,8 @@ func parseSteps(arguments []string) (steps []step, err error) {
 		case err != nil:
 		case name == "short-disk" && !*mayFillDisk:
 			err = errors.New("it fills the file system of -directory, so it needs -may-fill-disk")
+		case name == "cold-lookups" && !*usesBucket:
+			err = errors.New("it needs -bucket")
 		case name == "idle-chain" && (*ledgerCount < minChainLedgerCount || p.saleCount == 0):
 			err = fmt.Errorf("-ledgers is %d and sales is %d, expected at least %d and 1", *ledgerCount, p.saleCount, minChainLedgerCount)
 		case name == "retire-busiest" && (*ledgerCount < tradecheck.MinLedgerCount || p.tradeRate == 0):

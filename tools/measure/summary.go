@@ -34,6 +34,7 @@ type summary struct {
 	Search     *searchFigures     `json:"search,omitempty"`
 	Aging      *agingFigures      `json:"age,omitempty"`
 	Lookups    *lookupFigures     `json:"lookups,omitempty"`
+	Bucket     *bucketFigures     `json:"bucket,omitempty"`
 	IdleChain  *idleChainFigures  `json:"idle_chain,omitempty"`
 	Error      string             `json:"error,omitempty"`
 }

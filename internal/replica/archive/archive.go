@@ -27,6 +27,12 @@ type Store interface {
 	FindHeightsSince(indexKey uint64, minTime int64) ([]uint64, error)
 	// FindHeightsFrom returns the first limit results of FindHeights from fromHeight on.
 	FindHeightsFrom(indexKey, fromHeight uint64, limit int) ([]uint64, error)
+	// FindHeightsOfKeys returns the ascending union of FindHeights for indexKeys.
+	FindHeightsOfKeys(indexKeys []uint64) ([]uint64, error)
+	// PrefetchBlocks is a hint that heights will be read in that order.
+	PrefetchBlocks(heights []uint64)
+	// BoundHeightByTime returns the height of a block before time, or 0, and that of a block from time on, or the maximum.
+	BoundHeightByTime(time int64) (olderHeight, laterHeight uint64, err error)
 	// LacksKeyBelow reports whether it is proven that no block from minTime on and below endHeight had indexKey.
 	LacksKeyBelow(indexKey, endHeight uint64, minTime int64) (bool, error)
 }
@@ -39,11 +45,11 @@ func CoversSince(store Store, since receipt.Timestamp) (isCovered bool, firstHei
 
 // ReadCertifiedBlock returns the block at height and its header, unless it is compacted.
 func ReadCertifiedBlock(store Store, height uint64) (*consensus.Block, proof.CertifiedHeader, error) {
-	events, err := ReadCommit(store, height)
+	encoded, _, err := store.ReadBlock(height) // It never waits for object storage.
 	if err != nil {
 		return nil, proof.CertifiedHeader{}, err
 	}
-	encoded, _, err := store.ReadBlock(height)
+	events, err := ReadCommit(store, height)
 	if err != nil {
 		return nil, proof.CertifiedHeader{}, err
 	}

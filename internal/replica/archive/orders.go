@@ -23,7 +23,9 @@ func CoversOrder(store Store, id receipt.OrderID) bool {
 }
 
 func findOrderHeights(store Store, id receipt.OrderID) ([]uint64, error) {
-	return store.FindHeightsSince(indexkey.ForOrder(id), int64(getEarliestDecisionTime(id)))
+	heights, err := store.FindHeightsSince(indexkey.ForOrder(id), int64(getEarliestDecisionTime(id)))
+	store.PrefetchBlocks(heights)
+	return heights, err
 }
 
 // SearchResult is what the archive has about one request.
@@ -45,20 +47,20 @@ func SearchDecision(store Store, id receipt.OrderID) (SearchResult, error) {
 func SearchRegistration(store Store, id receipt.OrderID) (SearchResult, error) {
 	return searchEvents(store, id, func(event []byte, id receipt.OrderID) int {
 		if message.EventKind(event[0]) == message.EventRegistered && wire.PeekOrderID(event) == id {
-			return 1
+			return finalRank
 		}
 		return 0
 	})
 }
 
-// searchEvents finds the block with the event of the highest positive rank.
+// finalRank is that of an event that no other one outranks.
+const finalRank = 2
+
+// searchEvents finds the block with the event of the highest positive rank. A final one needs no complete search.
 func searchEvents(store Store, id receipt.OrderID, rankEvent func([]byte, receipt.OrderID) int) (SearchResult, error) {
 	// Pruning shrinks the archive during the search, and recovery extends it.
 	wasCovered, firstHeightBefore := CoversSince(store, getEarliestDecisionTime(id))
-	heights, err := findOrderHeights(store, id)
-	if err != nil {
-		return SearchResult{}, err
-	}
+	heights, searchErr := findOrderHeights(store, id)
 	var result SearchResult
 	highestRank := 0
 	for _, height := range heights {
@@ -73,6 +75,10 @@ func searchEvents(store Store, id receipt.OrderID, rankEvent func([]byte, receip
 			}
 		}
 	}
+	if searchErr != nil && highestRank < finalRank {
+		return SearchResult{}, searchErr
+	}
+	var err error
 	isCovered, firstHeight := CoversSince(store, getEarliestDecisionTime(id))
 	result.IsCovered, result.FirstHeight = wasCovered && isCovered, firstHeightBefore
 	if wasCovered {
@@ -84,7 +90,7 @@ func searchEvents(store Store, id receipt.OrderID, rankEvent func([]byte, receip
 	return result, err
 }
 
-// rankDecision returns 0 if event does not decide id, 1 for a source's decision and 2 for a final one.
+// rankDecision returns 0 if event does not decide id, 1 for a source's decision and otherwise finalRank.
 func rankDecision(event []byte, id receipt.OrderID) int {
 	kind, eventID, isOutcome := wire.PeekOutcome(event)
 	isExport := message.EventKind(event[0]) == message.EventExported
@@ -97,7 +103,7 @@ func rankDecision(event []byte, id receipt.OrderID) int {
 	case isExport || kind == message.EventRejected:
 		return 1
 	default:
-		return 2
+		return finalRank
 	}
 }
 

@@ -14,6 +14,8 @@ type emptyStore struct {
 
 func (*emptyStore) FindHeightsSince(uint64, int64) ([]uint64, error) { return nil, nil }
 
+func (*emptyStore) PrefetchBlocks([]uint64) {}
+
 func (s *emptyStore) FirstHeight() (height uint64, time int64) {
 	height, s.firstHeights = s.firstHeights[0], s.firstHeights[1:]
 	return height, 1

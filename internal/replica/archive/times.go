@@ -13,6 +13,11 @@ func FindHeightBefore(store Store, time receipt.Timestamp, lastHeight uint64) (h
 	if firstHeight > lastHeight || firstTime >= int64(time) {
 		return firstHeight - 1, nil
 	}
+	olderHeight, laterHeight, err := store.BoundHeightByTime(int64(time))
+	if err != nil || olderHeight >= lastHeight {
+		return lastHeight, err
+	}
+	firstHeight, lastHeight = max(firstHeight, olderHeight+1), min(lastHeight, laterHeight-1)
 	olderCount := sort.Search(int(lastHeight+1-firstHeight), func(offset int) bool {
 		commit, readErr := ReadCommit(store, firstHeight+uint64(offset))
 		if readErr != nil {

@@ -3,6 +3,7 @@
 package detection
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/heads"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/faults"
 	"github.com/tevora-clearing/tessera/internal/replica/resolver"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -162,12 +164,15 @@ func New(loop *eventloop.Loop, config Config) *Detector {
 		heights = append(heights, lastHeight-age)
 	}
 	slices.Sort(heights)
+	d.archivedHeads.unreadHeights, _ = d.partitionHeights(config.Channels.ListHeadBlocks()) // The history copy may be incomplete.
 	for _, height := range slices.Compact(heights) {
-		deliveries, _ := archive.ReadCertifiedDeliveries(config.Store, height) // RestoreChains replaces a pruned block.
+		deliveries, err := archive.ReadCertifiedDeliveries(config.Store, height) // RestoreChains replaces a pruned block.
+		if errors.Is(err, storagetypes.ErrUnavailable) {
+			d.archivedHeads.unreadHeights = append(d.archivedHeads.unreadHeights, height)
+		}
 		d.observeArchivedDeliveries(deliveries)
 	}
 	d.gossip.RestoreChains()
-	d.archivedHeads.unreadHeights, _ = d.partitionHeights(config.Channels.ListHeadBlocks()) // The history copy may be incomplete.
 	return d
 }
 

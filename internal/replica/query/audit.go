@@ -2,12 +2,14 @@ package query
 
 import (
 	"encoding/json"
+	"errors"
 	"math/big"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -42,6 +44,11 @@ func (s *Service) handleDecisions(q request, subject proof.Subject) (response, e
 		relay := proof.Relay{Statements: s.config.Evidence.FindDecisions(subject, heights)}
 		if len(relay.Statements) == 0 && err != nil {
 			return nil, classifyArchiveError(err)
+		}
+		for index := 0; len(relay.Statements) == 0 && index < len(heights); index++ { // The search skips what it cannot read.
+			if _, err := q.meter.ReadArchivedBlock(heights[index]); errors.Is(err, storagetypes.ErrUnavailable) {
+				return nil, classifyArchiveError(err)
+			}
 		}
 		return relay.AppendTo(nil), nil
 	}}, nil

@@ -126,3 +126,8 @@ func (m *meter) FindHeightsFrom(indexKey, fromHeight uint64, limit int) ([]uint6
 	m.work += indexLookupCost
 	return m.Store.FindHeightsFrom(indexKey, fromHeight, limit)
 }
+
+func (m *meter) FindHeightsOfKeys(indexKeys []uint64) ([]uint64, error) {
+	m.addWork(len(indexKeys), indexLookupCost)
+	return m.Store.FindHeightsOfKeys(indexKeys)
+}

@@ -64,6 +64,7 @@ func (s *Service) searchFeed(store *meter, parameters *api.FeedQuery, result *ap
 		if height > parameters.ToHeight {
 			break
 		}
+		store.PrefetchBlocks(heights[index:])
 		block, err := s.readFeedBlock(store, height)
 		if err != nil {
 			return err

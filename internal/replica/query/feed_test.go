@@ -58,6 +58,8 @@ func (f *feedFixture) commitBlock(owners ...receipt.PublicKey) {
 
 func (f *feedFixture) FirstHeight() (uint64, int64) { return f.firstHeight, 0 }
 
+func (*feedFixture) PrefetchBlocks([]uint64) {}
+
 func (f *feedFixture) FindHeightsFrom(key, fromHeight uint64, limit int) ([]uint64, error) {
 	start, _ := slices.BinarySearch(f.index[key], fromHeight)
 	return f.index[key][start:min(start+limit, len(f.index[key]))], f.indexErr

@@ -56,15 +56,8 @@ func findReceiptHeights(store archive.Store, ids []receipt.ID, otherKeys []uint6
 	for _, id := range ids {
 		keys, isSelected[id] = append(keys, indexkey.ForReceipt(id)), true
 	}
-	for _, key := range keys {
-		found, err := store.FindHeightsSince(key, 0)
-		if err != nil {
-			return nil, nil, err
-		}
-		heights = append(heights, found...)
-	}
-	slices.Sort(heights)
-	return slices.Compact(heights), isSelected, nil
+	heights, err = store.FindHeightsOfKeys(keys)
+	return heights, isSelected, err
 }
 
 // newEventsResponse returns what search finds in the archive.
@@ -98,11 +91,12 @@ func searchHistory(store archive.Store, parameters *api.HistoryQuery, warrantKey
 			slices.ContainsFunc(indexkey.AppendWarrantDigitKeys(nil, part), func(key uint64) bool { return slices.Contains(parameters.WarrantDigitKeys, key) }) ||
 			len(warrantKeys) > 0 && len(part.Warrants) > 0 && message.ComputeWarrantSkeleton(part.Warrants[0].Number) == warrantNumber
 	}
-	for _, height := range heights {
+	for index, height := range heights {
 		// Blocks below firstHeight precede a gap, so their events would hide the missing ones.
 		if height < max(parameters.FromHeight, firstHeight) {
 			continue
 		}
+		store.PrefetchBlocks(heights[index:])
 		events, err := archive.ReadEventList(store, height)
 		if err != nil {
 			return err

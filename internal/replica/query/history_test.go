@@ -1,6 +1,7 @@
 package query
 
 import (
+	"math"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/api"
@@ -16,7 +17,11 @@ type storeWithGap struct{ archive.Store }
 
 func (storeWithGap) FirstHeight() (uint64, int64) { return 8, 0 }
 
-func (storeWithGap) FindHeightsSince(uint64, int64) ([]uint64, error) { return []uint64{2, 9}, nil }
+func (storeWithGap) FindHeightsOfKeys([]uint64) ([]uint64, error) { return []uint64{2, 9}, nil }
+
+func (storeWithGap) BoundHeightByTime(int64) (uint64, uint64, error) { return 0, math.MaxUint64, nil }
+
+func (storeWithGap) PrefetchBlocks([]uint64) {}
 
 func (storeWithGap) ReadCommit(height uint64) (certified, events []byte, err error) {
 	header := proof.CertifiedHeader{Header: proof.Header{Height: height, Time: receipt.Timestamp(10 * height)}}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -19,6 +20,8 @@ type AdoptionOptions struct {
 	SkippedReplicas proof.SignerSet
 	// MinHistoryBytes is the size below which pruning does not explain that the first blocks are missing.
 	MinHistoryBytes int64
+	// RemoteBlocks are in the replica's object storage, and count as its archive.
+	RemoteBlocks storage.HeightSet
 }
 
 // Adoption is the result of AdoptDisk.
@@ -37,10 +40,11 @@ func AdoptDisk(disk Disk, identity string, options AdoptionOptions) (_ Adoption,
 		return Adoption{}, err
 	}
 	defer func() { err = errors.Join(err, opened.close()) }()
+	opened.store.SetRemoteState(storage.RemoteState{Blocks: options.RemoteBlocks})
 	if firstHeight, _ := opened.store.FirstHeight(); firstHeight > 1 && opened.store.ArchiveBytes() < options.MinHistoryBytes {
 		return Adoption{}, fmt.Errorf("%s: the blocks below height %d are missing; copy archive_directory too, or pass --without-archive", disk.Name, firstHeight)
 	}
-	state, mark, err := opened.planAdoption(max(options.MinHeight, opened.archivedHeight))
+	state, mark, err := opened.planAdoption(max(options.MinHeight, opened.archivedHeight, max(options.RemoteBlocks.GetEndHeight(), 1)-1))
 	if err != nil {
 		return Adoption{}, fmt.Errorf("%s: %w", disk.Name, err)
 	}

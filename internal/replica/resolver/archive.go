@@ -2,12 +2,14 @@ package resolver
 
 import (
 	"bytes"
+	"errors"
 	"iter"
 	"math"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/common/transition"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -59,10 +61,18 @@ type search struct {
 	// substring is contained in every message to visit. It avoids decoding the others.
 	substring       []byte
 	hasSkippedBlock bool
+	// unavailableErr is set once object storage has failed a read.
+	unavailableErr error
 }
 
 func (a Archive) newSearch(substring []byte) *search {
 	return &search{Archive: a, substring: substring}
+}
+
+func (s *search) recordError(err error) {
+	if errors.Is(err, storagetypes.ErrUnavailable) {
+		s.unavailableErr = err
+	}
 }
 
 // scanMessages skips a block that is pruned or unreadable. The ledger's other
@@ -72,6 +82,7 @@ func (s *search) scanMessages(height uint64) iter.Seq[archivedMessage] {
 		deliveries, relayed, err := s.ReadBlock(height)
 		if err != nil {
 			s.hasSkippedBlock = true
+			s.recordError(err)
 			return
 		}
 		for _, delivery := range deliveries {
@@ -97,6 +108,7 @@ func (s *search) scanDelivery(height uint64, delivery *proof.Delivery, yield fun
 			buildProof := func() (proof.StatementProof, error) {
 				restored, err := s.RestoreProof(height, delivery, s.readDeliveries)
 				if err != nil {
+					s.recordError(err)
 					return proof.StatementProof{}, err
 				}
 				return restored.ProveMessage(batchIndex, index), nil

@@ -28,11 +28,11 @@ func (a Archive) FindMoves(scan challenge.MoveScan) (page challenge.MovePage, er
 	for blockCount, height := range heights {
 		page.Height, page.Cursor = height, 0
 		if blockCount == maxMovePageBlocks {
-			return page, nil
+			return page, s.unavailableErr
 		}
 		for archived, statement := range s.scanStatements(height) {
 			if len(page.Statements) == proof.MaxRelayStatements || size >= movePageBytes {
-				return page, nil
+				return page, s.unavailableErr
 			}
 			page.Cursor++
 			isMove := (statement.Kind == message.KindExport || statement.Kind == message.KindReturn) && challenge.FindState(statement, scan.Receipt) != nil
@@ -45,7 +45,7 @@ func (a Archive) FindMoves(scan challenge.MoveScan) (page challenge.MovePage, er
 		}
 	}
 	page.Height, page.Cursor = 0, 0
-	return page, nil
+	return page, s.unavailableErr
 }
 
 // findArrival returns an arrival of gap, or else whether the archive has every block that could hold one.

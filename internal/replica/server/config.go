@@ -14,6 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/tevora-clearing/tessera/internal/common/durable"
+	"github.com/tevora-clearing/tessera/internal/common/objectstore"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -24,19 +25,21 @@ var ErrInvalidConfig = errors.New("invalid configuration")
 // Config is a replica's configuration file. In the file, relative paths start
 // at the file's directory.
 type Config struct {
-	Ledger           int        `toml:"ledger" comment:"This replica's ledger number in the manifest."`
-	Replica          int        `toml:"replica" comment:"This replica's index in its ledger, 0 to 3."`
-	KeyFile          string     `toml:"key_file"`
-	GenesisFile      string     `toml:"genesis_file" comment:"The manifest that the ledger was created with. It never changes."`
-	ManifestFile     string     `toml:"manifest_file,omitempty" comment:"The latest manifest, read at each start."`
-	DataDirectory    string     `toml:"data_directory"`
-	ArchiveDirectory string     `toml:"archive_directory,omitempty" comment:"Holds the compact history, and may be on a slower volume. Default: data_directory/archive."`
-	MarkDirectory    string     `toml:"mark_directory,omitempty" comment:"Holds the high-water mark, outside data_directory. Default: the directory of key_file."`
-	ListenAddress    string     `toml:"listen_address,omitempty" comment:"Overrides the manifest's address for listening."`
-	MonitorAddress   string     `toml:"monitor_address,omitempty" comment:"Unauthenticated HTTP: /metrics, /ready and /status."`
-	Profiling        bool       `toml:"profiling,omitempty" comment:"Adds /debug/pprof and /debug/phases to monitor_address."`
-	RetentionSize    ByteSize   `toml:"retention_size,omitempty" comment:"The archive size above which old history is deleted."`
-	LogLevel         slog.Level `toml:"log_level,omitempty"`
+	Ledger                 int        `toml:"ledger" comment:"This replica's ledger number in the manifest."`
+	Replica                int        `toml:"replica" comment:"This replica's index in its ledger, 0 to 3."`
+	KeyFile                string     `toml:"key_file"`
+	GenesisFile            string     `toml:"genesis_file" comment:"The manifest that the ledger was created with. It never changes."`
+	ManifestFile           string     `toml:"manifest_file,omitempty" comment:"The latest manifest, read at each start."`
+	DataDirectory          string     `toml:"data_directory"`
+	ArchiveDirectory       string     `toml:"archive_directory,omitempty" comment:"Holds the compact history, and may be on a slower volume. Default: data_directory/archive."`
+	ArchiveURL             string     `toml:"archive_url,omitempty" comment:"Object storage for all history: s3://BUCKET/PREFIX?endpoint=URL or file:///DIRECTORY."`
+	ArchiveCredentialsFile string     `toml:"archive_credentials_file,omitempty" comment:"An AWS credentials file for archive_url. Default: the environment."`
+	MarkDirectory          string     `toml:"mark_directory,omitempty" comment:"Holds the high-water mark, outside data_directory. Default: the directory of key_file."`
+	ListenAddress          string     `toml:"listen_address,omitempty" comment:"Overrides the manifest's address for listening."`
+	MonitorAddress         string     `toml:"monitor_address,omitempty" comment:"Unauthenticated HTTP: /metrics, /ready and /status."`
+	Profiling              bool       `toml:"profiling,omitempty" comment:"Adds /debug/pprof and /debug/phases to monitor_address."`
+	RetentionSize          ByteSize   `toml:"retention_size,omitempty" comment:"The archive size above which old history is deleted, or with archive_url only its local copy."`
+	LogLevel               slog.Level `toml:"log_level,omitempty"`
 	// SharedMachine enables package sharedmachine, which saves CPU time with fewer threads,
 	// garbage collections and blocks, and favors busy replicas (journal/block-cost.md). It is off
 	// by default because it adds latency. Turn it on where replicas outnumber cores, as a devnet does.
@@ -73,7 +76,7 @@ func LoadConfig(path string) (Config, error) {
 
 // ResolvePaths returns c with its relative paths joined to directory.
 func (c Config) ResolvePaths(directory string) Config {
-	for _, field := range []*string{&c.KeyFile, &c.GenesisFile, &c.ManifestFile, &c.DataDirectory, &c.ArchiveDirectory, &c.MarkDirectory} {
+	for _, field := range []*string{&c.KeyFile, &c.GenesisFile, &c.ManifestFile, &c.DataDirectory, &c.ArchiveDirectory, &c.ArchiveCredentialsFile, &c.MarkDirectory} {
 		if *field != "" && !filepath.IsAbs(*field) {
 			*field = filepath.Join(directory, *field)
 		}
@@ -136,6 +139,9 @@ func (c Config) Validate() error {
 		return fmt.Errorf("key \"replica\" must be set to a number from 0 to %d", proof.ReplicaCount-1)
 	case c.ArchiveDirectory != "" && filepath.Clean(c.ArchiveDirectory) == filepath.Clean(c.DataDirectory):
 		return fmt.Errorf("key \"archive_directory\" is %q, expected a directory other than data_directory", c.ArchiveDirectory)
+	}
+	if _, err := objectstore.ParseLocation(c.ArchiveURL); c.ArchiveURL != "" && err != nil {
+		return fmt.Errorf("key \"archive_url\": %w", err)
 	}
 	// The decoder assigns a bare integer without calling Set.
 	if err := c.RetentionSize.Set(c.RetentionSize.String()); err != nil {

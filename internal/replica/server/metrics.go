@@ -109,6 +109,7 @@ func (c collector) collectProcessMetrics(output metricWriter) {
 	if err == nil {
 		output.writeGauge("disk_free_bytes", "Free space for the data directory.", float64(freeBytes))
 	}
+	c.writeBucketStatus(output)
 	c.writeArchiveSpace(output)
 }
 

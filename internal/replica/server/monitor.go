@@ -53,6 +53,9 @@ func (s *server) startMonitor(config Config) (closeMonitor func(), err error) {
 // serveReadiness tells an operator when to go on to the next replica, so it also waits for the history.
 func (s *server) serveReadiness(response http.ResponseWriter, _ *http.Request) {
 	status, _ := s.sampleReplica()
+	if s.bucket != nil && status.CopyingHistory {
+		status.bucketErr = s.bucket.GetStatus().Err
+	}
 	writeReadiness(response, &status)
 }
 
@@ -60,6 +63,8 @@ func writeReadiness(response http.ResponseWriter, status *replicaSample) {
 	switch {
 	case !status.Ready:
 		http.Error(response, "not ready: "+status.Cause, http.StatusServiceUnavailable)
+	case status.CopyingHistory && status.bucketErr != nil:
+		http.Error(response, fmt.Sprintf("not ready: the history up to block %d waits for archive_url; see the log", status.MissingHeight), http.StatusServiceUnavailable)
 	case status.CopyingHistory:
 		http.Error(response, fmt.Sprintf("not ready: copying the history up to block %d", status.MissingHeight), http.StatusServiceUnavailable)
 	case status.isIndexIncomplete:
@@ -80,6 +85,7 @@ type replicaSample struct {
 	replica.Statistics
 	archiveBytes      int64
 	isIndexIncomplete bool
+	bucketErr         error
 }
 
 // sampleReplica asks the replica through the event loop, so that a replica that
@@ -93,7 +99,7 @@ func (s *server) sampleReplica() (sample replicaSample, isAnswered bool) {
 	if loop.roundAge < blockedLoopTimeout {
 		result := make(chan replicaSample, 1)
 		s.loop.submit(func(clock.Reading) {
-			result <- replicaSample{s.machine.Status(), s.machine.Statistics(), s.store.ArchiveBytes(), s.store.IsIndexIncomplete()}
+			result <- replicaSample{s.machine.Status(), s.machine.Statistics(), s.store.ArchiveBytes(), s.store.IsIndexIncomplete(), nil}
 		})
 		select {
 		case sample = <-result:

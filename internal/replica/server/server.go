@@ -23,6 +23,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/internal/replica"
+	"github.com/tevora-clearing/tessera/internal/replica/bucket"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
@@ -95,6 +96,8 @@ type server struct {
 	transport *transport.Transport
 	streams   streamTable
 	disk      *syncMonitor
+	// bucket is nil unless Config.ArchiveURL is set.
+	bucket *bucket.Archive
 	// trace is nil unless Config.Profiling is set.
 	trace *tracing.Buffer
 
@@ -156,7 +159,7 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	// The lock precedes the listener, so that a second process reports the lock.
 	storageOptions := config.buildServingOptions(ctx, genesis, logger, tuner, disk)
 	storageOptions.RecentBytes = memory.recentCommitBytes
-	store, err := storage.Open(config.joinArchiveVolume(disk), storageOptions)
+	store, remote, err := config.openStore(config.joinArchiveVolume(disk), storageOptions, self, genesis)
 	if err != nil {
 		return err
 	}
@@ -172,7 +175,7 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	}
 	defer func() { err = cmp.Or(err, spilled.Close()) }()
 
-	s := &server{identity: self, store: store, disk: disk, logger: logger, tuner: tuner, loop: newEventLoop(dependencies.Clock)}
+	s := &server{identity: self, store: store, bucket: remote, disk: disk, logger: logger, tuner: tuner, loop: newEventLoop(dependencies.Clock)}
 	if config.Profiling {
 		s.trace = tracing.NewBuffer(func() receipt.Timestamp { return s.loop.readClock().Wall })
 	}
@@ -217,6 +220,12 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	if err != nil {
 		return fmt.Errorf("start replica %s: %w", self.ID, err)
 	}
+	if remote != nil {
+		if !remote.GetStatus().IsKnown {
+			go config.maybeCreateArchiveDirectory(logger)
+		}
+		remote.Start(func() { s.loop.submit(func(clock.Reading) {}) })
+	}
 	return s.runMachine(ctx)
 }
 
@@ -229,6 +238,9 @@ func (s *server) runMachine(ctx context.Context) (err error) {
 		s.logger.Error("replica failed", "error", err)
 	} else {
 		s.logger.Info("replica is stopping")
+	}
+	if s.bucket != nil {
+		s.bucket.Close() // This ends the queries that wait for it.
 	}
 	s.backgroundTasks.Wait()
 	s.machine.Close()

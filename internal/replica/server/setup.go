@@ -90,7 +90,7 @@ func (c Config) LoadGenesis() (*proof.Manifest, error) {
 // StorageOptions returns the options with which the data directory is opened.
 func (c Config) StorageOptions(genesis *proof.Manifest) storage.Options {
 	return storage.Options{
-		RetentionBytes: int64(c.RetentionSize),
+		RetentionBytes: int64(c.getRetentionSize()),
 		AbsenceHorizon: transition.DecisionHorizon,
 		BufferedIO:     c.BufferedIO,
 		Identity:       fmt.Sprintf("network %s, ledger %d, genesis version %d", genesis.Network, c.Ledger, genesis.Version),

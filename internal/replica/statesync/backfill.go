@@ -179,6 +179,9 @@ func (b *backfill) advanceBackfill(now clock.Instant) clock.Instant {
 		b.storeEntries()
 		return clock.Never
 	}
+	if !b.store.CanFillGap() {
+		return now.Add(minRequestTimeout)
+	}
 	b.startRound(now, height, int(min(height-firstHeight+1, maxEntriesPerFetch)))
 	return now.Add(b.timeout)
 }

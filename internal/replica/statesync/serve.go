@@ -111,14 +111,16 @@ func (s *Syncer) readResponse(request *Message, reader storagetypes.SnapshotRead
 	var err error
 	switch {
 	case request.Kind == KindEntriesRequest || request.Kind == KindCompactEntriesRequest:
-		response.Entries = s.readEntries(request)
+		response.Entries, err = s.readEntries(request)
 		if request.Kind == KindCompactEntriesRequest && request.Index == withAttestations && s.attester != nil {
 			s.attester.attachAttestations(response)
 		}
 	case request.Kind == KindAttestationRequest && s.attester != nil:
 		response.Data = s.attester.signWindow(request.Height)
 	case request.Kind == KindDigestsRequest || request.Kind == KindCompactDigestsRequest:
-		response.Digests = computeDigests(s.readEntries(request))
+		var entries []storagetypes.Entry
+		entries, err = s.readEntries(request)
+		response.Digests = computeDigests(entries)
 	case request.Kind == KindChunkRequest && len(request.Digests) > 0:
 		response.Data, err = s.store.ReadFileChunk(request.Digests[0], int(request.Count))
 	case reader == nil:

@@ -1,6 +1,7 @@
 package statesync
 
 import (
+	"errors"
 	"iter"
 
 	"github.com/tevora-clearing/tessera/internal/replica/compaction"
@@ -9,34 +10,38 @@ import (
 
 // readEntries ends at the first entry that it cannot supply in the requested form. It
 // computes the compact form from the log if needed, because replicas compact at different times.
-func (s *Syncer) readEntries(request *Message) (entries []storagetypes.Entry) {
+// It fails if object storage is unavailable, because an empty answer says that the replica lacks the entry.
+func (s *Syncer) readEntries(request *Message) (entries []storagetypes.Entry, err error) {
 	count := min(uint64(request.Count), maxEntriesPerFetch, request.Height)
 	if count == 0 || request.Height > s.store.CommittedHeight() {
-		return nil
+		return nil, nil
 	}
 	firstHeight := request.Height - count + 1
 	isCompact := request.Kind == KindCompactEntriesRequest || request.Kind == KindCompactDigestsRequest
-	entries = collectEntries(s.iterateStoredEntries(firstHeight, request.Height, isCompact))
-	if len(entries) == 0 && isCompact {
+	entries, err = collectEntries(s.iterateStoredEntries(firstHeight, request.Height, isCompact))
+	if len(entries) == 0 && isCompact && err == nil {
 		return collectEntries(compaction.IterateEntries(firstHeight, request.Height, s.store.ReadEntry))
 	}
-	return entries
+	return entries, err
 }
 
 func (s *Syncer) iterateStoredEntries(firstHeight, lastHeight uint64, isCompact bool) iter.Seq2[storagetypes.Entry, error] {
 	return func(yield func(storagetypes.Entry, error) bool) {
 		for height := lastHeight; height >= firstHeight; height-- {
 			entry, err := s.store.ReadEntry(height)
-			if entry.IsCompact != isCompact || !yield(entry, err) {
+			if err == nil && entry.IsCompact != isCompact || !yield(entry, err) {
 				return
 			}
 		}
 	}
 }
 
-func collectEntries(source iter.Seq2[storagetypes.Entry, error]) (entries []storagetypes.Entry) {
+func collectEntries(source iter.Seq2[storagetypes.Entry, error]) (entries []storagetypes.Entry, _ error) {
 	sizeBytes := 0
 	for entry, err := range source {
+		if len(entries) == 0 && errors.Is(err, storagetypes.ErrUnavailable) {
+			return nil, err
+		}
 		if err != nil {
 			break
 		}
@@ -46,7 +51,7 @@ func collectEntries(source iter.Seq2[storagetypes.Entry, error]) (entries []stor
 			break
 		}
 	}
-	return entries
+	return entries, nil
 }
 
 func computeDigests(entries []storagetypes.Entry) [][32]byte {

@@ -40,6 +40,8 @@ type Store interface {
 	SetLeasedHeight(height uint64)
 	ReadEntry(height uint64) (storagetypes.Entry, error)
 	FindGap() (firstHeight, lastHeight uint64, found bool)
+	// CanFillGap reports false while the copy must wait for object storage.
+	CanFillGap() bool
 	// FillGap durably stores ascending, consecutive entries.
 	FillGap(entries []storagetypes.Entry) error
 }

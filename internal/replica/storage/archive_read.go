@@ -66,7 +66,7 @@ func findFrame(table record, height uint64) (location extent, isFound bool) {
 func (s *Store) NeedsDecode(height uint64) bool {
 	archived := s.findArchiveFile(height)
 	if archived == nil {
-		return false
+		return s.options.Remote != nil && !s.HasLocalBlock(height) && s.options.Remote.NeedsDecode(height)
 	}
 	table, _ := s.archiveCache.tables.Peek(archived)
 	location, isFound := findFrame(table, height)

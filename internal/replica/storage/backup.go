@@ -10,13 +10,19 @@ import (
 // Backup copies a data directory, whose replica may be running, to an empty target. If target is an
 // earlier backup, it copies the files that are new, or damaged there. Until it has verified the result it
 // changes nothing, and the backup can be restored after an interruption at any point. The copy is marked
-// for recovery, so a replica that starts on it never trusts its votes. reportBytes gets each increment copied.
+// for recovery, so a replica that starts on it never trusts its votes.
+// It omits what the replica has uploaded to object storage. reportBytes gets each increment copied.
 func Backup(source, target FS, reportBytes func(count int)) (summary Summary, err error) {
 	err = runCopy(target, "", reportBytes, func(c *directoryCopy) (err error) {
 		previous, err := c.loadPreviousBackup()
 		if err != nil {
 			return err
 		}
+		remote, err := ReadRemoteRecord(source)
+		if err != nil {
+			return err
+		}
+		c.remoteBlocks = remote.Blocks
 		pinned, err := pinDirectory(source)
 		if err != nil {
 			return err
@@ -75,11 +81,28 @@ func (c *directoryCopy) stageBackup(pinned *pinnedDirectory, previous backupReco
 		return next, fmt.Errorf("neither the replica nor the backup has an intact copy: %w", err)
 	}
 	c.files.dropCoveredFiles(next.SnapshotHeight)
+	if err := c.dropRemoteSegments(&next); err != nil {
+		return next, err
+	}
 	next.Files, next.formatVersion = describeFiles(c.files.listBlockFiles()), max(previous.formatVersion, pinned.last.formatVersion)
 	if err := c.checkReplacements(earlierFiles); err != nil {
 		return next, err
 	}
+	if len(c.remoteBlocks) > 0 {
+		return next, nil // Object storage has the index of the earlier blocks.
+	}
 	return next, c.stagePrunedRuns(pinned)
+}
+
+// dropRemoteSegments omits the segments of earlier updates that object storage has by now. Archive files stay.
+func (c *directoryCopy) dropRemoteSegments(next *backupRecord) (err error) {
+	for _, file := range c.files.listBlockFiles() {
+		if !file.isArchived() && file.endHeight() <= next.SnapshotHeight && c.remoteBlocks.ContainsRange(file.getHeights()) {
+			delete(c.files, file.getFileName())
+		}
+	}
+	next.Summary, err = c.files.summarizeLog(next.Identity)
+	return err
 }
 
 // stagePinnedFiles copies the newest blocks first, so that pruning by a running replica shortens the history but leaves no gap.
@@ -105,7 +128,8 @@ func (c *directoryCopy) stagePinnedFiles(pinned *pinnedDirectory) error {
 	if err != nil {
 		return err
 	}
-	if err := stageFiles(describeFiles(parseArchiveNames(names))); err != nil {
+	isRemote := func(file *segment) bool { return c.remoteBlocks.ContainsRange(file.getHeights()) }
+	if err := stageFiles(describeFiles(slices.DeleteFunc(parseArchiveNames(names), isRemote))); err != nil {
 		return err
 	}
 	return c.files.checkRecords(expectedFiles)

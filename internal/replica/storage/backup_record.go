@@ -83,7 +83,7 @@ func (r *backupRecord) checkFiles(files fileSet) (Summary, error) {
 	}
 	summary, err := files.summarizeLog(r.Identity)
 	heights := collectHeights(files.listBlockFiles())
-	if err == nil && r.Height > 0 && (summary.Height < r.Height || !heights.containsRange(heightRange{r.FirstHeight, r.Height + 1})) {
+	if err == nil && r.Height > 0 && (summary.Height < r.Height || !heights.ContainsRange(HeightRange{r.FirstHeight, r.Height + 1})) {
 		err = fmt.Errorf("%w: the backup holds %+v, expected %+v", ErrCorrupt, summary, r.Summary)
 	}
 	return summary, err

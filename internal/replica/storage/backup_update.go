@@ -48,6 +48,9 @@ func (c *directoryCopy) checkReplacements(earlierFiles []*segment) error {
 		}
 		height := earlier.endHeight() - 1
 		index := slices.IndexFunc(files, func(file *segment) bool { return file.firstHeight <= height && height < file.endHeight() })
+		if index < 0 && c.remoteBlocks.Contains(height) {
+			continue
+		}
 		if index < 0 {
 			return fmt.Errorf("%w: the replica's %s lacks height %d", ErrCorrupt, earlier.getFileName(), height)
 		}

@@ -16,7 +16,7 @@ func (s *Store) CloneTo(target FS, reportBytes func(count int), peers ...FS) err
 	replayStart := s.findReplayStart()
 	replayed := []fileRecord{{s.active.logName(), s.active.getHeights(), s.output.writtenBytes}}
 	for _, closed := range s.logSegments[searchSegments(s.logSegments, replayStart):] {
-		replayed = append(replayed, fileRecord{Name: closed.logName(), heightRange: closed.getHeights()})
+		replayed = append(replayed, fileRecord{Name: closed.logName(), HeightRange: closed.getHeights()})
 	}
 	s.mutex.Unlock()
 	return runCopy(target, s.Identity(), reportBytes, func(c *directoryCopy) error {
@@ -51,7 +51,7 @@ func (c *directoryCopy) stageHistory(source FS, endHeight uint64) error {
 	}
 	heights := collectHeights(c.files.listBlockFiles())
 	addsBlock := func(file *segment) bool {
-		return !heights.containsRange(heightRange{file.firstHeight, min(file.endHeight(), endHeight)})
+		return !heights.ContainsRange(HeightRange{file.firstHeight, min(file.endHeight(), endHeight)})
 	}
 	candidates := parseArchiveNames(names)
 	for _, height := range parseFileHeights(names, segmentSuffix) {
@@ -71,7 +71,7 @@ func (c *directoryCopy) stageHistory(source FS, endHeight uint64) error {
 		if err != nil {
 			return err
 		}
-		heights.addRange(c.files[candidate.getFileName()].blocks.getHeights())
+		heights.AddRange(c.files[candidate.getFileName()].blocks.getHeights())
 	}
 	return nil
 }

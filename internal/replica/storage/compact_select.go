@@ -113,7 +113,7 @@ func (s *Store) selectBatchEnd(plan filePlan, firstHeight uint64) (endHeight uin
 // expectsPruning reports whether the log alone exceeds the retention size, and still needs height.
 // Its segment will then be pruned before an archive file can replace it. It requires the mutex.
 func (s *Store) expectsPruning(height uint64) bool {
-	if s.options.RetentionBytes == 0 || sumBytes(s.logSegments) <= s.options.RetentionBytes {
+	if s.options.RetentionBytes == 0 || s.options.Remote != nil || sumBytes(s.logSegments) <= s.options.RetentionBytes {
 		return false
 	}
 	return !s.isDueForRemoval(s.findSegment(height))

@@ -21,6 +21,8 @@ type directoryCopy struct {
 	// files are those that target will have: existing ones, and those in isStaged.
 	files    fileSet
 	isStaged map[string]bool
+	// remoteBlocks are in object storage, and need no copy.
+	remoteBlocks HeightSet
 }
 
 // runCopy locks target and calls write. It removes the files that write has not published.
@@ -37,7 +39,7 @@ func runCopy(target FS, identity string, reportBytes func(int), write func(*dire
 	if err := removeTemporaryFiles(target, names); err != nil {
 		return err
 	}
-	err = write(&directoryCopy{target, identity, reportBytes, slices.DeleteFunc(selectContentFiles(names), isTemporaryName), fileSet{}, map[string]bool{}})
+	err = write(&directoryCopy{target, identity, reportBytes, slices.DeleteFunc(selectContentFiles(names), isTemporaryName), fileSet{}, map[string]bool{}, nil})
 	names, listErr := target.List()
 	return errors.Join(err, listErr, removeTemporaryFiles(target, names))
 }
@@ -206,7 +208,7 @@ func (c *directoryCopy) removeSupersededFiles() error {
 			}
 			blocks = scan.segment
 		}
-		return blocks != nil && !heights.containsRange(blocks.getHeights())
+		return blocks != nil && !heights.ContainsRange(blocks.getHeights()) && (blocks.isArchived() || !c.remoteBlocks.ContainsRange(blocks.getHeights()))
 	})
 	return errors.Join(removeFiles(c.target, names...), c.target.SyncDirectory())
 }

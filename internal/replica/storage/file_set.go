@@ -6,21 +6,14 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"sort"
 )
 
 // fileRecord states what a segment or an archive file is expected to hold.
 type fileRecord struct {
 	Name string `json:"name"`
-	heightRange
+	HeightRange
 	// ValidBytes also covers the uncommitted block and the lock that follow the last commit.
 	ValidBytes int64 `json:"valid_bytes,omitempty"`
-}
-
-// heightRange excludes EndHeight.
-type heightRange struct {
-	FirstHeight uint64 `json:"first_height"`
-	EndHeight   uint64 `json:"end_height"`
 }
 
 func (s *segment) getFileName() string {
@@ -30,7 +23,7 @@ func (s *segment) getFileName() string {
 	return s.logName()
 }
 
-func (s *segment) getHeights() heightRange { return heightRange{s.firstHeight, s.endHeight()} }
+func (s *segment) getHeights() HeightRange { return HeightRange{s.firstHeight, s.endHeight()} }
 
 func describeFiles(files []*segment) (records []fileRecord) {
 	for _, file := range files {
@@ -49,7 +42,7 @@ func (s *segment) isShorterThan(expected fileRecord) bool {
 func describeSegments(directory FS, names []string, position syncedPosition) (records []fileRecord, err error) {
 	heights := parseFileHeights(names, segmentSuffix)
 	for index, height := range heights {
-		expected := fileRecord{Name: formatFileName(height, segmentSuffix), heightRange: heightRange{height, height}}
+		expected := fileRecord{Name: formatFileName(height, segmentSuffix), HeightRange: HeightRange{height, height}}
 		if index+1 < len(heights) {
 			err = expected.measureClosedSegment(directory, heights[index+1])
 		} else {
@@ -88,33 +81,11 @@ func (r *fileRecord) measureActiveSegment(directory FS, position syncedPosition)
 	return nil
 }
 
-// heightSet has ascending ranges with a gap between any two.
-type heightSet []heightRange
-
-func collectHeights(files []*segment) (set heightSet) {
+func collectHeights(files []*segment) (set HeightSet) {
 	for _, file := range files {
-		set.addRange(file.getHeights())
+		set.AddRange(file.getHeights())
 	}
 	return set
-}
-
-// searchRange returns the index of the first range that reaches height.
-func (h *heightSet) searchRange(height uint64) int {
-	return sort.Search(len(*h), func(index int) bool { return (*h)[index].EndHeight >= height })
-}
-
-func (h *heightSet) addRange(added heightRange) {
-	ranges, start := *h, h.searchRange(added.FirstHeight)
-	end := start
-	for ; end < len(ranges) && ranges[end].FirstHeight <= added.EndHeight; end++ {
-		added = heightRange{min(added.FirstHeight, ranges[end].FirstHeight), max(added.EndHeight, ranges[end].EndHeight)}
-	}
-	*h = slices.Replace(ranges, start, end, added)
-}
-
-func (h *heightSet) containsRange(expected heightRange) bool {
-	ranges := (*h)[h.searchRange(expected.EndHeight):]
-	return expected.FirstHeight >= expected.EndHeight || len(ranges) > 0 && ranges[0].FirstHeight <= expected.FirstHeight
 }
 
 // fileSet has the verified files of a copy, by name.
@@ -137,7 +108,7 @@ func (f fileSet) checkRecords(records []fileRecord) error {
 	heights := collectHeights(f.listBlockFiles())
 	for _, expected := range records {
 		actual := f[expected.Name].blocks
-		if !heights.containsRange(expected.heightRange) || actual != nil && actual.isShorterThan(expected) {
+		if !heights.ContainsRange(expected.HeightRange) || actual != nil && actual.isShorterThan(expected) {
 			return fmt.Errorf("%w: %s is damaged or missing", ErrCorrupt, expected.Name)
 		}
 	}
@@ -155,7 +126,7 @@ func (f fileSet) summarizeLog(identity string) (Summary, error) {
 	if summary.SnapshotHeight == 0 {
 		replayed = heights // A replica that has discarded its snapshot still has history to copy.
 	}
-	if !replayed.containsRange(heightRange{summary.SnapshotHeight + 1, last.endHeight()}) {
+	if !replayed.ContainsRange(HeightRange{summary.SnapshotHeight + 1, last.endHeight()}) {
 		return summary, fmt.Errorf("%w: the log does not continue the snapshot at height %d", ErrCorrupt, summary.SnapshotHeight)
 	}
 	return summary, nil

@@ -18,14 +18,15 @@ const FormatVersion = 4
 
 // Errors of a Store, for errors.Is.
 var (
-	ErrLocked   = errors.New("data directory is locked by another process")
-	ErrExists   = errors.New("data directory is not empty")
-	ErrVersion  = errors.New("unsupported storage format version")
-	ErrIdentity = errors.New("data directory belongs to another ledger")
-	ErrCorrupt  = storagetypes.ErrCorrupt
-	ErrNotFound = storagetypes.ErrNotFound
-	ErrPruned   = storagetypes.ErrPruned
-	ErrSequence = errors.New("height is out of sequence")
+	ErrLocked      = errors.New("data directory is locked by another process")
+	ErrExists      = errors.New("data directory is not empty")
+	ErrVersion     = errors.New("unsupported storage format version")
+	ErrIdentity    = errors.New("data directory belongs to another ledger")
+	ErrCorrupt     = storagetypes.ErrCorrupt
+	ErrNotFound    = storagetypes.ErrNotFound
+	ErrPruned      = storagetypes.ErrPruned
+	ErrUnavailable = storagetypes.ErrUnavailable
+	ErrSequence    = errors.New("height is out of sequence")
 )
 
 // A file's magic string names its type.

@@ -31,6 +31,10 @@ func appendEntries(target *segment, output *appender, entries []storagetypes.Ent
 func (s *Store) FindGap() (firstHeight, lastHeight uint64, found bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.options.Remote != nil {
+		gap, _ := s.findHighestGap(s.remote.Intact)
+		return gap.FirstHeight, gap.EndHeight - 1, gap.FirstHeight < gap.EndHeight
+	}
 	above, firstHeight := s.findContiguousSuffix()
 	firstHeight = max(firstHeight, s.prunedHeight)
 	if s.options.RetentionBytes > 0 && s.sumSegmentBytes()+s.computeSegmentBytes() > s.options.RetentionBytes {
@@ -42,6 +46,13 @@ func (s *Store) FindGap() (firstHeight, lastHeight uint64, found bool) {
 // FillGap durably adds entries, which must be consecutive, verified, and missing
 // from the log. It skips those that an archive file has. It is concurrent.
 func (s *Store) FillGap(entries []storagetypes.Entry) error {
+	entries, err := s.maybeCompactEntries(entries)
+	if errors.Is(err, ErrUnavailable) {
+		return nil // The gap remains, so the entries are fetched again.
+	}
+	if err != nil {
+		return err
+	}
 	s.archiveMutex.Lock()
 	defer s.archiveMutex.Unlock()
 	missing, err := s.selectMissingEntries(entries)
@@ -114,11 +125,32 @@ func (s *Store) selectMissingEntries(entries []storagetypes.Entry) (missing []st
 func (s *Store) FirstHeight() (height uint64, time int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	first, _ := s.findContiguousSuffix()
+	gap, time := s.findHighestGap(s.remote.Blocks)
+	return gap.EndHeight, time
+}
+
+// findHighestGap returns the highest heights that neither a file nor remoteBlocks has, and the
+// time of FirstHeight for the block after them. Without a gap, it ends at height 1. It requires the mutex.
+func (s *Store) findHighestGap(remoteBlocks HeightSet) (gap HeightRange, time int64) {
+	first, gapHeight := s.findContiguousSuffix()
+	gap, time = HeightRange{gapHeight, first.firstHeight}, first.firstTime
 	if first.commitCount == 0 && first.firstHeight > 1 {
-		return first.firstHeight, math.MaxInt64
+		time = math.MaxInt64
 	}
-	return first.firstHeight, first.firstTime
+	for len(remoteBlocks) > 0 && gap.EndHeight > 1 {
+		remote, local := remoteBlocks.findRangeBelow(gap.EndHeight), s.findSegmentBelow(gap.EndHeight)
+		switch {
+		case remote.EndHeight >= gap.EndHeight:
+			gap, time = HeightRange{1, remote.FirstHeight}, s.remote.FirstTimes[remote.FirstHeight]
+		case local == nil:
+			return HeightRange{max(remote.EndHeight, 1), gap.EndHeight}, time
+		case local.endHeight() >= gap.EndHeight:
+			gap, time = HeightRange{1, local.firstHeight}, local.firstTime
+		default:
+			return HeightRange{max(remote.EndHeight, local.endHeight()), gap.EndHeight}, time
+		}
+	}
+	return gap, time
 }
 
 // findContiguousSuffix returns the first segment above the highest gap, and the

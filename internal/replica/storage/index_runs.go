@@ -15,9 +15,10 @@ import (
 
 const (
 	runSuffix = ".postings"
-	// runNameFormat holds a whole description, so that Open reads no run. Increase the version
-	// when the encoding or the keys of stored blocks change: other files are removed and rebuilt.
-	runNameFormat = "%020d_%d_%d_%d_v2" + runSuffix
+	// IndexVersion must change with the encoding of runs or the keys of stored blocks: other runs are removed and rebuilt.
+	IndexVersion = "v2"
+	// runNameFormat holds a whole description, so that Open reads no run.
+	runNameFormat = "%020d_%d_%d_%d_" + IndexVersion + runSuffix
 	// A run is written once it has this many postings or blocks. They bound its
 	// memory, and the blocks to read again after a restart.
 	maxBufferPostings   = 1 << 18

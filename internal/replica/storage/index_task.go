@@ -48,7 +48,7 @@ func (s *Store) selectIndexStep() func() error {
 	}
 	return func() error {
 		err := s.buildNextRun(newIndexQuery(0))
-		if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrPruned) {
+		if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrPruned) || errors.Is(err, ErrUnavailable) {
 			return nil // The heights are gone, or the read has scheduled their repair.
 		}
 		return err

@@ -62,7 +62,7 @@ func (s *Store) ReadBlock(height uint64) (block, lock []byte, err error) {
 // ReadArchivedBlock returns the Block of ReadEntry, which may be compact. It is concurrent.
 func (s *Store) ReadArchivedBlock(height uint64) ([]byte, error) {
 	block, _, err := s.ReadBlock(height)
-	if errors.Is(err, errCompacted) {
+	if errors.Is(err, ErrPruned) {
 		entry, err := s.readEntryParts(height, partBlock)
 		return entry.Block, err
 	}
@@ -73,7 +73,7 @@ func (s *Store) ReadArchivedBlock(height uint64) ([]byte, error) {
 // modify it. It is concurrent.
 func (s *Store) ReadCommit(height uint64) (certifiedHeader, events []byte, err error) {
 	r, err := s.readRecord(height, recordCommit)
-	if errors.Is(err, errCompacted) {
+	if errors.Is(err, ErrPruned) {
 		entry, err := s.readEntryParts(height, partCommit)
 		return entry.CertifiedHeader, entry.Events, err
 	}
@@ -88,6 +88,14 @@ func (s *Store) ReadEntry(height uint64) (storagetypes.Entry, error) {
 
 // readEntryParts is ReadEntry, but may omit the fields outside parts.
 func (s *Store) readEntryParts(height uint64, parts entryParts) (storagetypes.Entry, error) {
+	entry, err := s.readLocalEntry(height, parts)
+	if errors.Is(err, ErrPruned) && s.options.Remote != nil {
+		return s.options.Remote.ReadEntry(height)
+	}
+	return entry, err
+}
+
+func (s *Store) readLocalEntry(height uint64, parts entryParts) (storagetypes.Entry, error) {
 	return retryRead(func() (storagetypes.Entry, error) {
 		commit, view, err := s.readLogRecord(height, recordCommit)
 		if errors.Is(err, errCompacted) {

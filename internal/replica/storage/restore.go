@@ -8,11 +8,21 @@ import (
 
 // Restore copies a backup of the ledger named identity to a data directory that is empty except for
 // archive files of that ledger, which it keeps. The replica then starts as recovering.
-func Restore(backup, target FS, identity string, reportBytes func(count int)) (summary Summary, err error) {
+// It skips the archive files within remoteBlocks, which the replica's object storage has.
+func Restore(backup, target FS, identity string, reportBytes func(count int), remoteBlocks ...HeightRange) (summary Summary, err error) {
 	record, err := readBackupOfLedger(backup, identity)
 	if err != nil {
 		return summary, err
 	}
+	isRemote := func(file fileRecord) bool {
+		return isArchiveName(file.Name) && file.EndHeight <= record.SnapshotHeight && HeightSet(remoteBlocks).ContainsRange(file.HeightRange)
+	}
+	for _, file := range record.Files {
+		if isRemote(file) {
+			record.FirstHeight = max(record.FirstHeight, file.EndHeight)
+		}
+	}
+	record.Files = slices.DeleteFunc(record.Files, isRemote)
 	err = runCopy(target, identity, reportBytes, func(c *directoryCopy) (err error) {
 		if err := c.stageRestore(backup, record); err != nil {
 			return err
@@ -56,7 +66,7 @@ func (c *directoryCopy) stageRestore(backup FS, record backupRecord) (err error)
 	}
 	keptHeights := collectHeights(c.files.listBlockFiles())
 	for _, file := range record.Files {
-		if isArchiveName(file.Name) && keptHeights.containsRange(file.heightRange) {
+		if isArchiveName(file.Name) && keptHeights.ContainsRange(file.HeightRange) {
 			_, err = verifyFile(backup, file.Name, c.identity)
 		} else {
 			err = c.stageFile(backup, file.Name)

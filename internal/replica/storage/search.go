@@ -32,7 +32,7 @@ func newIndexQuery(indexKey uint64) indexQuery {
 
 // FindHeights returns, in ascending order, the archived heights that have indexKey, and rarely
 // others. If some of the archive is not indexed yet, it returns those that it knows together
-// with storagetypes.ErrIndexIncomplete. It is concurrent.
+// with storagetypes.ErrIndexIncomplete, or with ErrUnavailable. It is concurrent.
 func (s *Store) FindHeights(indexKey uint64) ([]uint64, error) {
 	return s.searchIndex(newIndexQuery(indexKey))
 }
@@ -51,19 +51,41 @@ func (s *Store) FindHeightsFrom(indexKey, fromHeight uint64, limit int) ([]uint6
 	return s.searchIndex(query)
 }
 
+// FindHeightsOfKeys returns the union of FindHeights for indexKeys. It waits for object storage only once.
+func (s *Store) FindHeightsOfKeys(indexKeys []uint64) ([]uint64, error) {
+	hashes := make([]uint64, len(indexKeys))
+	for index, key := range indexKeys {
+		hashes[index] = postings.HashKey(key)
+	}
+	return s.searchHashes(newIndexQuery(0), hashes)
+}
+
 func (s *Store) searchIndex(query indexQuery) ([]uint64, error) {
+	return s.searchHashes(query, []uint64{query.hash})
+}
+
+// searchHashes runs query for each of hashes.
+func (s *Store) searchHashes(query indexQuery, hashes []uint64) ([]uint64, error) {
 	return retryRead(func() (heights []uint64, err error) {
-		views, incompleteErr := s.prepareRuns(query)
-		for _, view := range views {
-			if len(heights) >= query.limit {
-				break
-			}
-			heights, err = s.searchViewOrDiscard(heights, view, query)
-			if err != nil {
-				return nil, err
+		runs, incompleteErr := s.prepareRuns(query)
+		for _, query.hash = range hashes {
+			for _, view := range runs.views {
+				if len(heights) >= query.limit {
+					break
+				}
+				heights, err = s.searchViewOrDiscard(heights, view, query)
+				if err != nil {
+					return nil, err
+				}
 			}
 		}
-		return heights, incompleteErr
+		if len(runs.remoteHeights) > 0 {
+			found, err := s.options.Remote.FindHeights(RemoteQuery{hashes, runs.remoteHeights, query.minTime, query.limit})
+			heights, incompleteErr = append(heights, found...), cmp.Or(incompleteErr, err)
+		}
+		slices.Sort(heights)
+		heights = slices.Compact(heights)
+		return heights[:min(len(heights), query.limit)], incompleteErr
 	})
 }
 
@@ -88,34 +110,49 @@ type runView struct {
 	lowestHeight uint64
 }
 
-// prepareRuns returns the runs to search for query, after it has indexed the heights that they lack.
-func (s *Store) prepareRuns(query indexQuery) ([]runView, error) {
+// runSelection is what one search must read.
+type runSelection struct {
+	views []runView
+	// remoteHeights are in object storage, and in none of views.
+	remoteHeights HeightSet
+}
+
+// prepareRuns returns the runs to search for query, after it has indexed the local heights that they lack.
+func (s *Store) prepareRuns(query indexQuery) (runSelection, error) {
 	for range maxSearchBuildSteps {
-		views, unindexedBytes := s.listRuns(query)
+		runs, unindexedBytes := s.listRuns(query)
 		if unindexedBytes == 0 {
-			return views, nil
+			return runs, nil
 		}
 		if unindexedBytes > s.getSearchBuildBytes() {
 			break
 		}
 		err := s.buildNextRun(query)
 		if err != nil {
-			return views, fmt.Errorf("%w: %w", storagetypes.ErrIndexIncomplete, err)
+			return runs, fmt.Errorf("%w: %w", storagetypes.ErrIndexIncomplete, err)
 		}
 	}
-	views, _ := s.listRuns(query)
-	return views, storagetypes.ErrIndexIncomplete
+	runs, _ := s.listRuns(query)
+	return runs, storagetypes.ErrIndexIncomplete
 }
 
-func (s *Store) listRuns(query indexQuery) (views []runView, unindexedBytes int64) {
+func (s *Store) listRuns(query indexQuery) (runs runSelection, unindexedBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, run := range s.index.runs[s.index.searchRuns(max(query.fromHeight, s.getLowestHeight())):] {
+	lowestHeight := s.getLowestHeight()
+	if len(s.remote.Blocks) > 0 {
+		lowestHeight = min(lowestHeight, s.remote.Blocks[0].FirstHeight)
+	}
+	fromHeight := max(query.fromHeight, lowestHeight)
+	for _, run := range s.index.runs[s.index.searchRuns(fromHeight):] {
 		if run.lastTime >= query.minTime {
-			views = append(views, runView{*run, run, s.getLowestHeight()})
+			runs.views = append(runs.views, runView{*run, run, lowestHeight})
+		} else {
+			fromHeight = run.EndHeight
 		}
 	}
-	return views, s.sumUnindexedBytes(query)
+	runs.remoteHeights = s.excludeLocalRuns(s.remote.Blocks.Intersect(HeightRange{fromHeight, s.active.endHeight()}))
+	return runs, s.sumUnindexedBytes(query)
 }
 
 // sumUnindexedBytes stops once the sum exceeds Options.SearchBuildBytes. It requires the mutex.
@@ -133,10 +170,10 @@ func (s *Store) sumUnindexedBytes(query indexQuery) (unindexedBytes int64) {
 func (s *Store) IsIndexIncomplete() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.sumUnindexedBytes(indexQuery{minTime: math.MinInt64}) > s.getSearchBuildBytes()
+	return s.sumUnindexedBytes(indexQuery{minTime: math.MinInt64}) > s.getSearchBuildBytes() || s.lacksRemoteIndex()
 }
 
-// getLowestHeight returns the first height of the archive, below any gap. It requires the mutex.
+// getLowestHeight returns the first local height, below any gap. It requires the mutex.
 func (s *Store) getLowestHeight() uint64 {
 	if len(s.closedSegments) > 0 {
 		return s.closedSegments[0].firstHeight

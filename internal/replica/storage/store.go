@@ -67,6 +67,8 @@ type Options struct {
 	ListIndexKeys func(entry *storagetypes.Entry) []uint64
 	// GetArchiveFreeBytes, unless nil, measures the volume of the archive and its index.
 	GetArchiveFreeBytes func() int64
+	// Remote, unless nil, keeps the archive elsewhere too. Nothing is then pruned, and RetentionBytes bounds the local files.
+	Remote Remote
 	// Logger gets what the Store repairs or discards. It may be nil.
 	Logger *slog.Logger
 }
@@ -103,6 +105,7 @@ type Store struct {
 	catalog
 	index  archiveIndex
 	recent recentCommits
+	remote RemoteState
 	// deferredArchives are ahead of the log, as after the loss of the data volume alone. They ascend.
 	deferredArchives []*segment
 	damagedArchives  []*segment

@@ -16,6 +16,8 @@ var (
 	ErrCorrupt  = errors.New("stored data is corrupt")
 	ErrNotFound = errors.New("height is not stored yet")
 	ErrPruned   = errors.New("height is not in this replica's archive")
+	// ErrUnavailable is temporary: the block or its index is in object storage, which has not supplied it intact.
+	ErrUnavailable = errors.New("the history in object storage is unavailable")
 	// ErrIndexIncomplete is temporary: a search may have missed blocks that are still being indexed.
 	ErrIndexIncomplete = errors.New("the archive is not fully indexed yet")
 )

@@ -95,9 +95,9 @@ func (u *Upgrader) Advance() {
 	})
 }
 
-// isIndexing reports whether a search failed only because the index is still being built.
+// isIndexing reports whether a search failed only because the index is still being built, or object storage is unavailable.
 func isIndexing(err error) bool {
-	return errors.Is(err, storagetypes.ErrIndexIncomplete) && !errors.Is(err, storagetypes.ErrCorrupt)
+	return errors.Is(err, storagetypes.ErrUnavailable) || errors.Is(err, storagetypes.ErrIndexIncomplete) && !errors.Is(err, storagetypes.ErrCorrupt)
 }
 
 // findWarrantNumbers returns the archived numbers that have one of indexKeys, in an

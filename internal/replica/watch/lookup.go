@@ -21,6 +21,8 @@ const (
 	recentBlockOverheadBytes = 16 << 10
 	// maxLookupBatch bounds the heights, and the searches, of one background task.
 	maxLookupBatch = 16
+	// Searches have their own tasks, because they can wait for object storage.
+	maxSearchTasks = 4
 )
 
 // outcomeLookups finds the events of decisions that precede their watches.
@@ -30,8 +32,10 @@ type outcomeLookups struct {
 	// byHeight holds the watches whose decision's height is known, in ascending order.
 	byHeight []heightLookup
 	// searches holds the watches whose decision, if any, only the archive has.
-	searches  []*watch
-	isRunning bool
+	searches []*watch
+	// isRunning is set during the one task for byHeight.
+	isRunning       bool
+	searchTaskCount int
 }
 
 type heightLookup struct {
@@ -82,7 +86,7 @@ func (l *outcomeLookups) addSearch(w *watch) {
 	l.searches = append(l.searches, w)
 }
 
-// StartLookups reads the tables for new watches, answers from recent blocks, and keeps one background task reading the archive.
+// StartLookups reads the tables for new watches, answers from recent blocks, and keeps background tasks reading the archive.
 func (s *Set) StartLookups() {
 	s.readNewWatches()
 	s.startChecks()
@@ -94,16 +98,34 @@ func (s *Set) StartLookups() {
 		}
 		return index >= 0
 	})
-	if l.isRunning || len(l.byHeight)+len(l.searches) == 0 {
-		return
+	if !l.isRunning && len(l.byHeight) > 0 {
+		s.startHeightLookups()
 	}
-	l.isRunning = true
-	byHeight, searches := takeBatch(&l.byHeight), takeBatch(&l.searches)
-	results, errs := make([]archive.SearchResult, len(searches)), make([]error, len(searches))
+	for l.searchTaskCount < maxSearchTasks && len(l.searches) > 0 {
+		s.startSearches()
+	}
+}
+
+func (s *Set) startHeightLookups() {
+	s.lookups.isRunning = true
+	byHeight := takeBatch(&s.lookups.byHeight)
 	s.loop.RunWithoutTables(func() {
 		for index := range byHeight {
 			byHeight[index].events, byHeight[index].err = archive.ReadEvents(s.store, byHeight[index].height)
 		}
+	}, func() {
+		s.lookups.isRunning = false
+		for _, lookup := range byHeight {
+			s.finishHeightLookup(lookup)
+		}
+	})
+}
+
+func (s *Set) startSearches() {
+	s.lookups.searchTaskCount++
+	searches := takeBatch(&s.lookups.searches)
+	results, errs := make([]archive.SearchResult, len(searches)), make([]error, len(searches))
+	s.loop.RunWithoutTables(func() {
 		for index, w := range searches {
 			search := archive.SearchDecision
 			if w.isRegistration {
@@ -112,10 +134,7 @@ func (s *Set) StartLookups() {
 			results[index], errs[index] = search(s.store, w.id)
 		}
 	}, func() {
-		l.isRunning = false
-		for _, lookup := range byHeight {
-			s.finishHeightLookup(lookup)
-		}
+		s.lookups.searchTaskCount--
 		for index, w := range searches {
 			s.finishSearch(w, results[index], errs[index])
 		}

@@ -20,6 +20,8 @@ type emptyArchive struct {
 
 func (*emptyArchive) FirstHeight() (uint64, int64) { return 1, 0 }
 
+func (*emptyArchive) PrefetchBlocks([]uint64) {}
+
 func (a *emptyArchive) FindHeightsSince(uint64, int64) ([]uint64, error) {
 	a.searchCount++
 	return nil, nil

@@ -3,6 +3,7 @@ package archivetest
 
 import (
 	"io/fs"
+	"math"
 	"slices"
 	"time"
 
@@ -119,6 +120,27 @@ func (s *Store) FindHeightsSince(indexKey uint64, minTime int64) (heights []uint
 func (s *Store) FindHeightsFrom(indexKey, fromHeight uint64, limit int) ([]uint64, error) {
 	heights, err := s.FindHeightsSince(indexKey, int64(GetBlockTime(fromHeight)))
 	return heights[:min(len(heights), limit)], err
+}
+
+// FindHeightsOfKeys implements archive.Store.
+func (s *Store) FindHeightsOfKeys(indexKeys []uint64) (heights []uint64, _ error) {
+	for _, key := range indexKeys {
+		found, err := s.FindHeights(key)
+		if err != nil {
+			return nil, err
+		}
+		heights = append(heights, found...)
+	}
+	slices.Sort(heights)
+	return slices.Compact(heights), nil
+}
+
+// PrefetchBlocks implements archive.Store.
+func (*Store) PrefetchBlocks([]uint64) {}
+
+// BoundHeightByTime implements archive.Store.
+func (*Store) BoundHeightByTime(int64) (olderHeight, laterHeight uint64, _ error) {
+	return 0, math.MaxUint64, nil
 }
 
 // LacksKeyBelow implements archive.Store for an index that keeps nothing of pruned blocks.

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
+	"github.com/tevora-clearing/tessera/internal/testkit/s3test"
 )
 
 // waitTimeout only detects a hang. No test asserts a speed.
@@ -30,6 +31,7 @@ func TestMain(m *testing.M) {
 		os.Exit(chaos.Main(context.Background(), os.Args[1:], os.Stdout, os.Stderr))
 	}
 	flag.Parse()
+	s3test.SetCredentials()
 	if !testing.Short() {
 		os.Exit(buildAndRun(m))
 	}
@@ -73,7 +75,12 @@ func newContext(t *testing.T) context.Context {
 // waitUntil polls check until it returns nil.
 func waitUntil(t *testing.T, check func() error) {
 	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(100 * time.Millisecond) {
+	waitUntilWithTimeout(t, waitTimeout, check)
+}
+
+func waitUntilWithTimeout(t *testing.T, timeout time.Duration, check func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(timeout); ; time.Sleep(100 * time.Millisecond) {
 		if err := check(); err == nil || time.Now().After(deadline) {
 			requireNoError(t, err)
 			return

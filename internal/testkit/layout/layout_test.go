@@ -24,7 +24,7 @@ var (
 		"internal/testkit/ledgersim",
 		"internal/testkit/chaos internal/testkit/prooftest internal/testkit/looptest internal/testkit/messagetest internal/testkit/inprocess internal/testkit/tradecheck",
 		"internal/testkit/sim",
-		"internal/testkit/byzantine internal/testkit/soundness internal/testkit/planted internal/testkit/knownbug internal/testkit/threads internal/testkit/lintrules",
+		"internal/testkit/byzantine internal/testkit/soundness internal/testkit/planted internal/testkit/knownbug internal/testkit/s3test internal/testkit/threads internal/testkit/lintrules",
 	}
 	ioLayers = []string{
 		"cmd/tessera",
@@ -37,9 +37,9 @@ var (
 		"client/endorsement",
 		"internal/clients/health internal/clients/incident internal/clients/retirement internal/benchmark/calllog internal/benchmark/workload",
 		"client internal/replica/server",
-		"internal/replica/rebuild",
+		"internal/replica/rebuild internal/replica/bucket",
 		"internal/replica/storage internal/replica/transport internal/replica/sharedmachine internal/clients/listing internal/clients/termsform internal/clients/following internal/clients/orderstore",
-		"internal/common/identity api/service",
+		"internal/common/identity internal/common/objectstore api/service",
 		"internal/common/buildinfo internal/common/commandsigner internal/common/connlimit internal/common/durable internal/common/heapsize internal/common/hostdial internal/common/logqueue internal/common/rawsocket internal/common/strictjson internal/common/timing",
 	}
 	pureLayers = []string{

@@ -15,12 +15,15 @@ const (
 	positionBits = 16
 	// MaxBufferBlocks is the number of consecutive heights that a Buffer can hold.
 	MaxBufferBlocks = 1 << positionBits
+	// HashLimit is above every hash.
+	HashLimit = 1 << (64 - positionBits)
 )
 
 // Posting says that the block at Height has a key with Hash. Postings are ordered by Hash, then Height.
 type Posting struct{ Hash, Height uint64 }
 
-func (p Posting) isBefore(other Posting) bool {
+// IsBefore reports whether p precedes other in a run.
+func (p Posting) IsBefore(other Posting) bool {
 	return p.Hash < other.Hash || (p.Hash == other.Hash && p.Height < other.Height)
 }
 
@@ -68,6 +71,14 @@ func (b Buffer) WriteSorted(writer *Writer, firstHeight uint64) {
 	for _, packed := range slices.Compact(b.sortCopy()) {
 		writer.AddPosting(unpackPosting(packed, firstHeight))
 	}
+}
+
+// NewReader encodes a buffer of heights in memory.
+func (b Buffer) NewReader(heights Range) *Reader {
+	var pages []byte
+	writer := NewWriter(heights, func(page []byte) { pages = append(pages, page...) })
+	b.WriteSorted(writer, heights.FirstHeight)
+	return &Reader{Range: heights, PageCount: writer.Finish(), ReadPages: func(pageNumber uint64) ([]byte, error) { return pages[pageNumber*PageBytes:], nil }}
 }
 
 // sortCopy distributes the postings over buckets of a few each. Hashes are

@@ -80,20 +80,30 @@ func (r *Reader) advance() {
 	r.current = Posting{r.current.Hash + hashDelta, baseHeight + heightDelta}
 }
 
-// seek sets current to the first posting that is not before target.
-func (r *Reader) seek(target Posting) error {
+// Seek moves to the first posting that is not before target.
+func (r *Reader) Seek(target Posting) error {
 	for r.nextPage = r.PageCount - 1; ; r.nextPage = r.findChild(target) {
 		r.unread = nil
-		level, err := r.loadNextPage()
-		if err != nil {
-			return err
+		var level uint8
+		level, r.err = r.loadNextPage()
+		if r.err != nil {
+			return r.err
 		}
 		if level == 0 {
-			break
+			return r.skipPostings(target)
 		}
 	}
+}
+
+// SeekFromPage is Seek for a target that is after all postings before pageNumber. It reads no earlier page.
+func (r *Reader) SeekFromPage(pageNumber uint64, target Posting) error {
+	r.nextPage, r.unread, r.offset = pageNumber, nil, r.end
+	return r.skipPostings(target)
+}
+
+func (r *Reader) skipPostings(target Posting) error {
 	r.advance()
-	for r.current.isBefore(target) {
+	for r.current.IsBefore(target) {
 		r.advance()
 	}
 	return r.err
@@ -105,17 +115,22 @@ func (r *Reader) findChild(target Posting) (pageNumber uint64) {
 		return binary.LittleEndian.Uint64(r.page[headerBytes+index*innerEntryBytes+field*8:])
 	}
 	after := sort.Search((r.end-headerBytes)/innerEntryBytes, func(index int) bool {
-		return target.isBefore(Posting{readField(index, 0), readField(index, 1)})
+		return target.IsBefore(Posting{readField(index, 0), readField(index, 1)})
 	})
 	return readField(max(after-1, 0), 2)
 }
 
 // AppendHeights appends the heights with from.Hash, ascending from from.Height, until heights has limit elements.
 func (r *Reader) AppendHeights(heights []uint64, from Posting, limit int) ([]uint64, error) {
-	if err := r.seek(from); err != nil {
+	if err := r.Seek(from); err != nil {
 		return heights, err
 	}
-	for r.current.Hash == from.Hash && len(heights) < limit {
+	return r.AppendNextHeights(heights, from.Hash, limit)
+}
+
+// AppendNextHeights is AppendHeights after a seek.
+func (r *Reader) AppendNextHeights(heights []uint64, hash uint64, limit int) ([]uint64, error) {
+	for r.current.Hash == hash && len(heights) < limit {
 		heights = append(heights, r.current.Height)
 		r.advance()
 	}
@@ -135,10 +150,20 @@ func NewMerger(inputs []*Reader) *Merger {
 
 // MergePostings adds up to count postings to output, and reports whether none remain.
 func (m *Merger) MergePostings(output *Writer, count int) (isComplete bool, err error) {
+	return mergeInputs(m.inputs, HashLimit, count, output.AddPosting)
+}
+
+// VisitPostings visits the postings of inputs in order, from their last seek up to endHash. Their ranges must ascend.
+func VisitPostings(inputs []*Reader, endHash uint64, visit func(Posting)) error {
+	_, err := mergeInputs(inputs, endHash, math.MaxInt, visit)
+	return err
+}
+
+func mergeInputs(inputs []*Reader, endHash uint64, count int, visit func(Posting)) (isComplete bool, err error) {
 	// Each head is a hash and the index of its input, so that a minimum without branches selects
 	// the next posting: of equal hashes, the earlier input has the lower heights.
-	heads := make([]uint64, len(m.inputs))
-	for index, input := range m.inputs {
+	heads := make([]uint64, len(inputs))
+	for index, input := range inputs {
 		heads[index] = input.packHead(index)
 	}
 	for ; count > 0; count-- {
@@ -146,17 +171,17 @@ func (m *Merger) MergePostings(output *Writer, count int) (isComplete bool, err 
 		for _, head := range heads {
 			least = min(least, head)
 		}
-		if least == math.MaxUint64 {
+		if least == math.MaxUint64 || least>>positionBits >= endHash {
 			isComplete = true
 			break
 		}
 		index := int(least % MaxBufferBlocks)
-		input := m.inputs[index]
-		output.AddPosting(input.current)
+		input := inputs[index]
+		visit(input.current)
 		input.advance()
 		heads[index] = input.packHead(index)
 	}
-	for _, input := range m.inputs {
+	for _, input := range inputs {
 		if input.err != nil {
 			return false, input.err
 		}

@@ -1,0 +1,131 @@
+package bucket
+
+import (
+	"fmt"
+	"iter"
+	"path"
+	"sort"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tevora-clearing/tessera/internal/common/objectstore"
+	"github.com/tevora-clearing/tessera/internal/replica/storage"
+)
+
+// An archive file is stored unchanged in blocks/GROUP, and its table in tables/GROUP under a name that starts with its
+// last height. One listing thus finds the file of a height, and nothing that grows with the history is kept or rewritten.
+const (
+	// groupHeights is the number of last heights in one directory.
+	groupHeights = 1 << 16
+	// maxFileGroups is how many groups after that of a height its file can end.
+	maxFileGroups = 2
+	// firstListLimit suffices unless files overlap.
+	firstListLimit = 8
+	// verifyConcurrency is the number of frames that one verification fetches at a time.
+	verifyConcurrency = 4
+)
+
+func formatGroupDirectory(kind string, group uint64) string {
+	return fmt.Sprintf("%s/%010d", kind, group)
+}
+
+func formatFileName(file storage.ArchiveFile) string {
+	return path.Join(formatGroupDirectory("blocks", (file.EndHeight-1)/groupHeights), file.Name)
+}
+
+func formatFileTableName(file storage.ArchiveFile) string {
+	return fmt.Sprintf("%s/%020d_%s.table", formatGroupDirectory("tables", (file.EndHeight-1)/groupHeights), file.EndHeight-1, file.Name)
+}
+
+// parseFileTableName takes a name without its directory.
+func parseFileTableName(name string) (file storage.ArchiveFile, isValid bool) {
+	_, fileName, _ := strings.Cut(strings.TrimSuffix(name, ".table"), "_")
+	file, isValid = storage.ParseArchiveFile(fileName)
+	return file, isValid && path.Base(formatFileTableName(file)) == name
+}
+
+// iterateFiles yields the files with one of heights, by ascending last height. Only their tables prove anything.
+func (a *Archive) iterateFiles(heights storage.HeightRange) iter.Seq2[storage.ArchiveFile, error] {
+	return func(yield func(storage.ArchiveFile, error) bool) {
+		startAfter, limit := fmt.Sprintf("%020d", heights.FirstHeight), firstListLimit
+		for group := heights.FirstHeight / groupHeights; group <= (heights.EndHeight-1)/groupHeights+maxFileGroups; {
+			objects, err := a.config.Objects.ListObjects(a.ctx, formatGroupDirectory("tables", group), startAfter, limit)
+			if err != nil {
+				yield(storage.ArchiveFile{}, err)
+				return
+			}
+			for _, object := range objects {
+				file, isValid := parseFileTableName(object.Name)
+				if isValid && file.Overlaps(heights) && !yield(file, nil) {
+					return
+				}
+			}
+			if len(objects) < limit {
+				group, startAfter = group+1, ""
+			} else {
+				startAfter, limit = objects[limit-1].Name, objectstore.MaxListLimit
+			}
+		}
+	}
+}
+
+// storedFile is an archive file with its verified table, whose chunks are its frames.
+type storedFile struct {
+	storage.ArchiveFile
+	*table
+}
+
+func (c chunk) getHeights() storage.HeightRange { return newRange(c.key[0], c.key[1]) }
+
+// findFrame returns the index of the frame with a height of the file.
+func (f *storedFile) findFrame(height uint64) int {
+	return sort.Search(len(f.chunks), func(index int) bool { return f.chunks[index].getHeights().EndHeight > height })
+}
+
+func (a *Archive) loadFile(file storage.ArchiveFile) (*storedFile, error) {
+	return a.caches.files.getOrFetch(file.Name, func() (*storedFile, error) {
+		t, err := a.readTable(formatFileTableName(file))
+		return &storedFile{file, t}, err
+	})
+}
+
+// verifyFileSize reads the table, and checks that the object has the file's size.
+func (a *Archive) verifyFileSize(file storage.ArchiveFile) (*table, error) {
+	t, err := a.readTable(formatFileTableName(file))
+	if err != nil {
+		return nil, err
+	}
+	return t, a.checkObjectSize(formatFileName(file), file.SizeBytes)
+}
+
+// verifyFile fetches the frames with one of heights, and returns those that are intact.
+func (a *Archive) verifyFile(file storage.ArchiveFile, heights storage.HeightRange) (intact storage.HeightSet, _ error) {
+	t, err := a.verifyFileSize(file)
+	if err != nil {
+		return nil, ignoreDamage(err)
+	}
+	var mutex sync.Mutex
+	reads, ctx := errgroup.WithContext(a.ctx)
+	reads.SetLimit(verifyConcurrency)
+	for _, frame := range t.chunks {
+		if !frame.getHeights().Overlaps(heights) {
+			continue
+		}
+		reads.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			_, err := a.readChunks(formatFileName(file), 0, frame)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err == nil {
+				intact.AddRange(frame.getHeights())
+			}
+			return ignoreDamage(err)
+		})
+	}
+	err = reads.Wait()
+	return intact, err
+}

@@ -1,0 +1,74 @@
+package bucket
+
+import (
+	"math"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tevora-clearing/tessera/internal/replica/storage"
+)
+
+// timeProbeCount is the number of listings in one round of a search by time, and so the factor by which it narrows.
+const timeProbeCount = 16
+
+// BoundHeightByTime implements storage.Remote. Block times never decrease, and a file's name has its last one.
+func (a *Archive) BoundHeightByTime(time int64) (olderHeight, laterHeight uint64, err error) {
+	current, err := a.getReadableRoot()
+	if err != nil || len(current.Blocks) == 0 {
+		return 0, math.MaxUint64, nil // The replica's archive then starts with its local files.
+	}
+	older, later, err := a.findFilesAround(time, current.Blocks[len(current.Blocks)-1])
+	olderHeight, laterHeight = 0, math.MaxUint64
+	var tables errgroup.Group
+	for bound, file := range map[*uint64]storage.ArchiveFile{&olderHeight: older, &laterHeight: later} {
+		if file.Name != "" && err == nil {
+			*bound = file.EndHeight - 1
+			tables.Go(func() error {
+				_, err := a.loadFile(file) // Its signature proves the name.
+				return err
+			})
+		}
+	}
+	if err == nil {
+		err = tables.Wait()
+	}
+	return olderHeight, laterHeight, wrapAsUnavailable(err)
+}
+
+// findFilesAround returns the last file of heights that ends before time and the first that does not, or zero values.
+func (a *Archive) findFilesAround(time int64, heights storage.HeightRange) (older, later storage.ArchiveFile, _ error) {
+	for previous := (storage.HeightRange{}); heights != previous && heights.FirstHeight < heights.EndHeight; {
+		previous = heights
+		files, err := a.probeFiles(heights)
+		if err != nil {
+			return older, later, err
+		}
+		for _, file := range files {
+			switch {
+			case file.Name == "":
+			case file.LastTime < time && file.EndHeight > heights.FirstHeight:
+				older, heights.FirstHeight = file, file.EndHeight
+			case file.LastTime >= time && file.FirstHeight < heights.EndHeight:
+				later, heights.EndHeight = file, file.FirstHeight
+			}
+		}
+	}
+	return older, later, nil
+}
+
+// probeFiles returns the files of evenly spaced heights, and the zero value for one that is missing.
+func (a *Archive) probeFiles(heights storage.HeightRange) ([]storage.ArchiveFile, error) {
+	span := heights.EndHeight - heights.FirstHeight
+	files := make([]storage.ArchiveFile, min(timeProbeCount, span))
+	var listings errgroup.Group
+	for index := range files {
+		height := heights.FirstHeight + span*uint64(index)/uint64(len(files))
+		listings.Go(func() (err error) {
+			for files[index], err = range a.iterateFiles(newRange(height, height+1)) {
+				break
+			}
+			return err
+		})
+	}
+	return files, listings.Wait()
+}

@@ -1,0 +1,139 @@
+package bucket
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tevora-clearing/tessera/internal/replica/compaction"
+	"github.com/tevora-clearing/tessera/internal/replica/storage"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+const (
+	// maxUploadBatch is the most files that share one change of the root.
+	maxUploadBatch    = 16
+	uploadConcurrency = 4
+	// maxVerificationAge is how long a read-back counts. A file that is evicted later is read back again.
+	maxVerificationAge = 10 * time.Minute
+)
+
+// advanceUploads uploads the oldest files that the bucket lacks, and evicts those beyond the retention size.
+func (a *Archive) advanceUploads() (pause time.Duration, _ error) {
+	uploadCount, err := a.uploadBacklog()
+	for evictionCount := 0; evictionCount < 2*maxUploadBatch; evictionCount++ {
+		file, isFound := a.store.FindEvictableFile()
+		if !isFound && uploadCount == 0 {
+			return pollInterval, err
+		}
+		if !isFound {
+			break
+		}
+		if evictionErr := a.evictFile(file); evictionErr != nil {
+			return 0, errors.Join(err, evictionErr)
+		}
+	}
+	return 0, err
+}
+
+// uploadBacklog records the files that succeed, even if others fail.
+func (a *Archive) uploadBacklog() (fileCount int, _ error) {
+	if len(a.store.ListUploadBacklog(1)) == 0 {
+		return 0, nil
+	}
+	if _, err := a.refreshRoot(); err != nil {
+		return 0, err
+	}
+	files := a.store.ListUploadBacklog(maxUploadBatch)
+	lastHeaders, errs := make([]proof.Hash, len(files)), make([]error, len(files))
+	var uploads errgroup.Group
+	uploads.SetLimit(uploadConcurrency)
+	for index, file := range files {
+		uploads.Go(func() error {
+			lastHeaders[index], errs[index] = a.readHeaderHash(file.UsedHeights.EndHeight - 1)
+			if errs[index] == nil {
+				errs[index] = a.uploadFile(file)
+			}
+			return errs[index]
+		})
+	}
+	uploadErr := uploads.Wait()
+	if !slices.Contains(errs, nil) {
+		return 0, uploadErr
+	}
+	err := a.changeRoot(func(next *root) {
+		for index, file := range files {
+			if errs[index] == nil {
+				next.addBlocks(file.UsedHeights, file.FirstTime, lastHeaders[index])
+			}
+		}
+	})
+	return len(files), errors.Join(uploadErr, err)
+}
+
+// uploadFile writes a file and its table, and reads both back. It can replace only objects with the same
+// blocks, because a file's name has a random salt.
+func (a *Archive) uploadFile(file storage.LocalFile) error {
+	first, err := a.store.ReadEntry(file.FirstHeight)
+	if err != nil {
+		return err
+	}
+	t := &table{hasCertifiedContents: compaction.HasCertifiedContents(&first)}
+	err = file.VisitFrames(func(heights storage.HeightRange, offset int64, frame []byte) {
+		t.chunks = append(t.chunks, newChunk([2]uint64{heights.FirstHeight, heights.EndHeight}, offset, frame))
+	})
+	if err != nil {
+		return err
+	}
+	slices.Reverse(t.chunks)
+	content, err := file.Open()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(a.config.Objects.WriteObject(a.ctx, formatFileName(file.ArchiveFile), content, file.SizeBytes), content.Close()); err != nil {
+		return err
+	}
+	if err := a.writeTable(formatFileTableName(file.ArchiveFile), t); err != nil {
+		return err
+	}
+	isIntact, err := a.readBackFile(file)
+	if err == nil && !isIntact {
+		return fmt.Errorf("%s was read back with other contents than were written", formatFileName(file.ArchiveFile))
+	}
+	return err
+}
+
+func (a *Archive) readBackFile(file storage.LocalFile) (isIntact bool, _ error) {
+	intact, err := a.verifyFile(file.ArchiveFile, file.HeightRange)
+	if err != nil || !intact.ContainsRange(file.HeightRange) {
+		return false, err
+	}
+	a.caches.verificationTimes.Add(file.Name, time.Now())
+	a.updateDamage(file.HeightRange, nil)
+	return true, nil
+}
+
+// evictFile deletes a local file once its own object is known to be intact. It uploads the file if that
+// is not so, as when the bucket has its blocks in other files, or has lost the object since.
+func (a *Archive) evictFile(file storage.LocalFile) (err error) {
+	var isIntact bool
+	if verifiedAt, _ := a.caches.verificationTimes.Peek(file.Name); time.Since(verifiedAt) < maxVerificationAge {
+		_, err = a.verifyFileSize(file.ArchiveFile)
+		isIntact, err = err == nil, ignoreDamage(err)
+	} else {
+		isIntact, err = a.readBackFile(file)
+	}
+	if err == nil && !isIntact {
+		_, err = a.refreshRoot()
+	}
+	if err == nil && !isIntact {
+		err = a.uploadFile(file)
+	}
+	if err != nil {
+		return err
+	}
+	return file.Evict()
+}
