@@ -9,10 +9,12 @@ import (
 )
 
 const (
-	// A chain in memory grows to maxChainLength headers and then drops the older half.
-	maxChainLength = 128
-	// maxReplacedHeads bounds chain.replacedHeads.
-	maxReplacedHeads = 64
+	// A chain in memory keeps its last minChainLength headers, and up to maxChainLength that have arrived in the last
+	// retainedRounds. A peer reports a head within fewer rounds, so comparing it needs no archive.
+	minChainLength, maxChainLength = 64, proof.MaxDeliveryLinks
+	retainedRounds                 = proof.ReplicaCount + 2
+	// maxReplacedHeads bounds chain.replacedHeads, and maxReplacedLength the headers of each.
+	maxReplacedHeads, maxReplacedLength = 64, 128
 	// heightsPerIndexKey is how many of a sender's heights share an archive index key.
 	heightsPerIndexKey = 8
 )
@@ -69,6 +71,8 @@ type chain struct {
 	updatedAt clock.Instant
 	// highestHeight is above the head's if the chain has restarted below an inflated header.
 	highestHeight uint64
+	// trimmedAtHeight is the head's as of the last dropOldHeaders.
+	trimmedAtHeight uint64
 	// replacedHeads were followed by an unlinked header before all peers were sent them.
 	replacedHeads []*Segment
 	// keysVersion is Node.version as of the last change of keyChangeCount.
@@ -107,9 +111,19 @@ func (c *chain) extendTo(segment *Segment) bool {
 		c.hashes, c.bodies = c.hashes[:0], c.bodies[:0]
 	}
 	c.head, c.hashes, c.bodies = segment.Certified, append(c.hashes, hashes...), append(append(c.bodies, bodies...), header.BodyDigest())
-	if len(c.hashes) >= maxChainLength {
-		dropCount := len(c.hashes) - maxChainLength/2
-		c.hashes, c.bodies = slices.Delete(c.hashes, 0, dropCount), slices.Delete(c.bodies, 0, dropCount)
-	}
+	c.keepLast(maxChainLength)
 	return true
+}
+
+func (c *chain) keepLast(headerCount int) {
+	if dropCount := len(c.bodies) - headerCount; dropCount > 0 {
+		c.hashes, c.bodies = c.hashes[dropCount:], c.bodies[dropCount:]
+	}
+}
+
+// dropOldHeaders keeps the headers that have arrived since its last call.
+func (c *chain) dropOldHeaders() {
+	newCount := c.getHeight() - min(c.getHeight(), c.trimmedAtHeight)
+	c.keepLast(int(min(max(newCount, minChainLength), maxChainLength)))
+	c.trimmedAtHeight = c.getHeight()
 }

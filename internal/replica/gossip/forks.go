@@ -21,7 +21,7 @@ func (n *Node) ObserveDelivery(delivery *proof.Delivery) {
 	height := segment.Certified.Header.Height
 	var replaced *Segment
 	if chain.getHeight() > 0 && !segment.Covers(chain.getHeight()) && n.now.Sub(chain.updatedAt) < proof.ReplicaCount*n.options.Interval {
-		replaced = chain.cutSegment(chain.getBaseHeight())
+		replaced = chain.cutSegment(chain.getHeight() - uint64(min(len(chain.bodies), maxReplacedLength)))
 	}
 	isHead := height > chain.getHeight() && chain.extendTo(&segment)
 	if !isHead {

@@ -177,6 +177,11 @@ func (n *Node) Advance(now clock.Reading) clock.Instant {
 		}
 	}
 	n.sendReplacedHead(round)
+	if round%retainedRounds == 0 {
+		for index := range n.chains {
+			n.chains[index].dropOldHeaders()
+		}
+	}
 	return n.nextRound
 }
 

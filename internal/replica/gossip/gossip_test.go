@@ -33,6 +33,7 @@ type testReplica struct {
 	archive     []Segment
 	accusations []proof.Accusation
 	ownHeight   uint64
+	searchCount int
 }
 
 func (r *testReplica) getTime() clock.Reading {
@@ -74,6 +75,7 @@ func (r *testReplica) GetHead(ledger label.LedgerID) proof.CertifiedHeader {
 }
 
 func (r *testReplica) FindSegment(_ label.LedgerID, height uint64, done func(*Segment)) {
+	r.searchCount++
 	var found *Segment
 	if index := slices.IndexFunc(r.archive, func(segment Segment) bool { return segment.Covers(height) }); index >= 0 {
 		found = &r.archive[index]
@@ -143,6 +145,25 @@ func TestForkIsFoundWithinOneInterval(t *testing.T) {
 				// In the remaining case the second block equals the first, so there is no fork.
 				network.expectEvidence(distance > 0 || secondReceiver == 1)
 			})
+		}
+	}
+}
+
+func TestQuietChannelsOfBusyLedgerNeedNoArchive(t *testing.T) {
+	network, chain := newTestNetwork(t), prooftest.Chain{Ledger: thirdParty}
+	for tick := range 600 {
+		chain.AddEmptyBlocks(4)
+		for receiver, period := range []int{1, 30, 70} {
+			if tick%period == 0 {
+				network.deliverBlock(&chain, label.LedgerID(receiver))
+			}
+		}
+		network.runFor(100 * time.Millisecond)
+	}
+	network.runFor(20 * time.Second)
+	for _, replica := range network.replicas {
+		if length := len(replica.chains[thirdParty].hashes); replica.searchCount > 0 || length > minChainLength+1 {
+			t.Errorf("replica %s searched its archive %d times and keeps %d hashes, expected 0 and at most %d", replica.id, replica.searchCount, length, minChainLength+1)
 		}
 	}
 }
