@@ -7,8 +7,10 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/signature"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
+	"github.com/tevora-clearing/tessera/signing"
 )
 
 // AccountSigner signs for an account with the keys of some of its members. The methods of this package take it wherever
@@ -27,7 +29,7 @@ func NewAccountSigner(account *receipt.Account, members ...Signer) (*AccountSign
 	signer := &AccountSigner{account: receipt.Account{Threshold: account.Threshold, Members: slices.Clone(account.Members)}, key: account.ComputeKey()}
 	for _, member := range members {
 		key := receipt.PublicKey(member.PublicKey())
-		if !account.HasMember(key) || slices.Contains(signer.ListMembers(), key) {
+		if !account.HasMember(key) || slices.ContainsFunc(signer.members, func(other Signer) bool { return other.PublicKey() == key }) {
 			return nil, fmt.Errorf("%w: key %v is repeated, or is not a member of account %v", ErrInvalidRequest, key.Address(), signer.key.Address())
 		}
 		signer.members = append(signer.members, member)
@@ -54,13 +56,18 @@ type digestSigner func(context.Context, Signer, [32]byte) (receipt.Signature, er
 // collectMemberSignatures returns up to count signatures of members on digest. It fails only if a failure leaves it with fewer.
 // It uses local keys first, and then asks all FallibleSigners at once, so that one that is slow or down delays nothing.
 func collectMemberSignatures(ctx context.Context, members []Signer, digest [32]byte, count int, sign digestSigner) (signatures []message.MemberSignature, _ error) {
-	var fallible []Signer
+	var local, fallible []Signer
 	for _, member := range members {
-		if _, isFallible := member.(FallibleSigner); isFallible {
+		if canFail(member) {
 			fallible = append(fallible, member)
-		} else if len(signatures) < count {
-			signatures = append(signatures, message.MemberSignature{Member: member.PublicKey(), Signature: member.Sign(digest)})
+		} else if len(local) < count {
+			local = append(local, member)
 		}
+	}
+	items := slices.Repeat([]signing.Item{{Digest: digest}}, len(local))
+	signature.SignBatch(local, items)
+	for _, item := range items {
+		signatures = append(signatures, message.MemberSignature{Member: item.PublicKey, Signature: item.Signature})
 	}
 	if len(signatures) >= count || len(fallible) == 0 {
 		return signatures, nil

@@ -120,7 +120,7 @@ func (c *Client) canFollow(owner Owner, ledgers label.Set) bool {
 
 func (c *Client) followOwner(ctx context.Context, owner Owner, ledgers label.Set, cursor FeedCursor) (*following.Follower, error) {
 	followed := following.Owner{PublicKey: owner.PublicKey, CertificateKey: c.identity.Load().subject.PublicKey}
-	if owner.Signer != nil {
+	if c.needsOwnerSignature(owner, ledgers) {
 		followed.Sign = func(access *api.FollowedOwner) (receipt.Signature, error) {
 			computeDigest := func() [32]byte { return access.Digest(c.Network()) }
 			signature, err := signAccess(ctx, owner.Signer, &access.Membership, computeDigest)

@@ -39,9 +39,14 @@ func (o *Owner) selectsState(state *receipt.State) bool {
 	return state.Owner == o.PublicKey
 }
 
+// needsOwnerSignature is false if the certificate suffices and the signer can fail, so that such a failure stops no auditor.
+func (c *Client) needsOwnerSignature(owner Owner, ledgers label.Set) bool {
+	return owner.Signer != nil && !(canFail(owner.Signer) && c.canFollow(Owner{}, ledgers))
+}
+
 func (c *Client) proveAccess(ctx context.Context, owner Owner, ledger label.LedgerID) (access api.OwnerAccess, err error) {
 	access.Owner = owner.PublicKey
-	if owner.Signer != nil {
+	if c.needsOwnerSignature(owner, label.NewSet(ledger)) {
 		// Queries within one step have the same digest, which a remote signer signs once.
 		access.Expiry = receipt.NewTimestamp(time.Now().Truncate(ownerAccessStep).Add(ownerAccessStep + ownerAccessLifetime))
 		access.Signature, err = signAccess(ctx, owner.Signer, &access.Membership, func() [32]byte { return access.Digest(c.Network(), ledger) })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,6 +48,12 @@ func (s *remoteSigner) Sign(digest [32]byte) [64]byte {
 	defer cancel()
 	signed, _ := SignDigest(ctx, s, digest) // The zero signature of a failure does not verify.
 	return signed
+}
+
+func canFail(signer Signer) bool {
+	account, isAccount := signer.(*AccountSigner)
+	_, isFallible := signer.(FallibleSigner)
+	return isFallible || isAccount && slices.ContainsFunc(account.members, canFail)
 }
 
 // SignDigest signs with a single key. It verifies the result of a FallibleSigner, and returns when ctx ends even if that signer does not.

@@ -18,8 +18,7 @@ func (r *Request) SignAsOperator(operator Signer) { r.runSigner(operator, r.Sign
 
 func (r *Request) runSigner(signer Signer, sign func(context.Context, Signer) error) {
 	ctx := context.Background()
-	switch signer.(type) {
-	case FallibleSigner, *AccountSigner:
+	if canFail(signer) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, signingTimeout)
 		defer cancel()

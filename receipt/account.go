@@ -31,12 +31,16 @@ type Account struct {
 
 // NewAccount returns the validated account of members, which may be in any order.
 func NewAccount(threshold int, members ...PublicKey) (*Account, error) {
-	account := &Account{threshold, slices.SortedFunc(slices.Values(members), comparePublicKeys)}
+	account := &Account{threshold, slices.Clone(members)}
+	account.SortMembers()
 	if err := account.Validate(); err != nil {
 		return nil, err
 	}
 	return account, nil
 }
+
+// SortMembers gives Members its required order.
+func (a *Account) SortMembers() { slices.SortFunc(a.Members, comparePublicKeys) }
 
 func comparePublicKeys(a, b PublicKey) int { return bytes.Compare(a[:], b[:]) }
 

@@ -3,15 +3,19 @@ package wallet
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -169,6 +173,9 @@ func testFailingSigners(t *testing.T, f *fixture) {
 	f.issueCopper(0, treasury)
 	owner := client.Owner{PublicKey: treasury, Signer: newSigner(newRemote(f.bob, "fails"))}
 	_, _, err = sdk.ListHoldings(f.ctx, owner, label.NewSet(0, 1))
+	requireNoError(t, err) // An auditor needs no signature.
+	sdk = f.openParticipant()
+	_, _, err = sdk.ListHoldings(f.ctx, owner, label.NewSet(0, 1))
 	requireError(t, err, client.ErrSignerFailed, "the token is locked")
 	owner.Signer = newSigner(newRemote(f.bob, "hangs"), newRemote(f.carol, "works"))
 	callCount.Store(0)
@@ -179,5 +186,56 @@ func testFailingSigners(t *testing.T, f *fixture) {
 	}
 	if count := callCount.Load(); count > 2 { // The expiry of the signature can step once.
 		t.Errorf("5 listings made %d remote calls, expected 1 or 2", count)
+	}
+}
+
+// openParticipant returns a client whose certificate permits no listing without a signature.
+func (f *fixture) openParticipant() *client.Client {
+	f.t.Helper()
+	manifest, key := f.operator.Client.Manifest(), identity.GenerateKey()
+	authority, err := f.operator.Profile.FindKey(manifest.AuthorityKey)
+	requireNoError(f.t, err)
+	certificate, err := identity.IssueCertificate(authority.Key, identity.Client{
+		Network: manifest.Network, Name: "member", Role: identity.RoleParticipant, PublicKey: identity.GetPublicKey(key), Expiry: time.Now().Add(time.Hour),
+	})
+	requireNoError(f.t, err)
+	sdk, err := client.New(client.Config{Manifest: manifest, Certificate: certificate, Key: key})
+	requireNoError(f.t, err)
+	f.t.Cleanup(sdk.Close)
+	return sdk
+}
+
+func testOnlyMembersList(t *testing.T, f *fixture) {
+	sdk, treasury := f.openParticipant(), f.createAccount("treasury", 2, f.alice, f.bob)
+	f.createAccount("other", 1, f.alice, f.carol)
+	f.issueCopper(0, treasury)
+	certificate, _ := sdk.Identity()
+	subject, _ := identity.ParseCertificate(certificate)
+	for _, test := range []struct {
+		definition     string
+		member, signer receipt.PublicKey
+		isAllowed      bool
+	}{
+		{"treasury", f.bob, f.bob, true}, {"treasury", f.bob, f.carol, false}, {"treasury", f.carol, f.carol, false}, {"other", f.carol, f.carol, false}, {"absent", f.carol, f.carol, false},
+	} {
+		account, _ := f.broker.FindAccount(test.definition)
+		signer, _ := f.broker.FindSigner(test.signer)
+		membership, expiry := api.Membership{Account: account.Account, Member: test.member}, receipt.NewTimestamp(time.Now().Add(time.Minute))
+		access := api.OwnerAccess{Owner: treasury, Expiry: expiry, Membership: membership}
+		access.Signature = signer.Sign(access.Digest(sdk.Network(), 0))
+		body, _ := json.Marshal(api.HoldingsQuery{OwnerAccess: access})
+		err := sdk.Query(f.ctx, 0, api.QueryHoldings, body, func([]byte) error { return nil })
+		requireEqual(t, fmt.Sprint("denial of ", test), errors.Is(err, client.ErrPermissionDenied), !test.isAllowed)
+
+		followed := api.FollowedOwner{Owner: treasury, Expiry: expiry, CertificateKey: subject.PublicKey, Membership: membership}
+		followed.Signature = signer.Sign(followed.Digest(sdk.Network()))
+		hasActivity := false
+		for index := range uint8(proof.ReplicaCount) { // A quorum has the issuance.
+			answer, err := sdk.QueryReplica(f.ctx, proof.ReplicaID{Index: index}, api.QueryActivity, (&api.ActivityQuery{Added: []api.FollowedOwner{followed}}).Encode())
+			var result api.ActivityResult
+			requireNoError(t, errors.Join(err, json.Unmarshal(answer, &result)))
+			hasActivity = hasActivity || len(result.Owners) > 0 && result.Owners[0].Height != api.ActivityUnknown
+		}
+		requireEqual(t, fmt.Sprint("activity for ", test), hasActivity, test.isAllowed)
 	}
 }

@@ -34,7 +34,7 @@ func TestOperations(t *testing.T) {
 	for name, run := range map[string]func(*testing.T, *fixture){
 		"lifecycle": testLifecycle, "invalid input": testInvalidInput, "required seller": testRequiredSeller, "chains": testConcurrentChains,
 		"swap": testSwapDraft, "redemption": testRedemptionDraft, "queries": testQueries,
-		"account lifecycle": testAccountLifecycle, "account order file": testAccountOrderFile, "failing signers": testFailingSigners,
+		"account lifecycle": testAccountLifecycle, "account order file": testAccountOrderFile, "failing signers": testFailingSigners, "member access": testOnlyMembersList,
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)

@@ -53,6 +53,10 @@ func EncodeAccount(account *receipt.Account) []byte {
 
 // ReadAccountFile loads and validates a result of EncodeAccount.
 func ReadAccountFile(path string) (*receipt.Account, error) {
+	return readAccountFile(path, (*receipt.Account).Validate)
+}
+
+func readAccountFile(path string, validate func(*receipt.Account) error) (*receipt.Account, error) {
 	var file accountFile
 	if err := readJSONFile(path, &file); err != nil {
 		return nil, err
@@ -60,11 +64,12 @@ func ReadAccountFile(path string) (*receipt.Account, error) {
 	if file.Format != accountFileFormat {
 		return nil, fmt.Errorf("%w: %s: format is %.64q, expected %q", ErrInvalidFile, path, file.Format, accountFileFormat)
 	}
-	members := make([]receipt.PublicKey, len(file.Members))
+	account := &receipt.Account{Threshold: file.Threshold, Members: make([]receipt.PublicKey, len(file.Members))}
 	for index, address := range file.Members {
-		members[index] = address.PublicKey()
+		account.Members[index] = address.PublicKey()
 	}
-	account, err := receipt.NewAccount(file.Threshold, members...)
+	account.SortMembers()
+	err := validate(account)
 	if err == nil && account.ComputeKey().Address() != file.Address {
 		err = errors.New("address is missing, or is not that of the threshold and the members; export the account again")
 	}
@@ -101,7 +106,8 @@ func (p Profile) LoadAccount(name string) (NamedAccount, error) {
 	if err != nil {
 		return NamedAccount{}, err
 	}
-	account, err := ReadAccountFile(path)
+	// The keys were validated when the file was added, and its address shows that they are unchanged.
+	account, err := readAccountFile(path, (*receipt.Account).CheckStructure)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%w: profile %s has no account named %q", ErrAccountNotFound, p.Directory, name)
 	}
