@@ -87,9 +87,13 @@ func collectMemberSignatures(ctx context.Context, members []Signer, digest [32]b
 	}
 	var failures []error
 	for range fallible {
-		if next := <-results; next.err != nil {
+		next := <-results
+		if next.err != nil {
 			failures = append(failures, next.err)
-		} else if signatures = append(signatures, next.MemberSignature); len(signatures) == count {
+			continue
+		}
+		signatures = append(signatures, next.MemberSignature)
+		if len(signatures) == count {
 			return signatures, nil
 		}
 	}

@@ -41,7 +41,7 @@ func (o *Owner) selectsState(state *receipt.State) bool {
 
 // needsOwnerSignature is false if the certificate suffices and the signer can fail, so that such a failure stops no auditor.
 func (c *Client) needsOwnerSignature(owner Owner, ledgers label.Set) bool {
-	return owner.Signer != nil && !(canFail(owner.Signer) && c.canFollow(Owner{}, ledgers))
+	return owner.Signer != nil && (!canFail(owner.Signer) || !c.canFollow(Owner{}, ledgers))
 }
 
 func (c *Client) proveAccess(ctx context.Context, owner Owner, ledger label.LedgerID) (access api.OwnerAccess, err error) {

@@ -110,7 +110,8 @@ func decodeSignatures(reader *codec.Reader, order *receipt.Order, signatures []O
 		if signature.Owner != *key {
 			reader.Failf("the definition of account %v is given for signer %v", signature.Owner.Address(), key.Address())
 		}
-		if memberCount += len(signature.Account.Members); memberCount > MaxOrderMembers {
+		memberCount += len(signature.Account.Members)
+		if memberCount > MaxOrderMembers {
 			reader.Failf("the accounts that sign the order have over %d members in total", MaxOrderMembers)
 		}
 	}

@@ -64,15 +64,24 @@ func (w *Wallet) findMembers(account *receipt.Account) (*client.AccountSigner, e
 	if w.parent != nil && (w.allowedSigners == nil || w.allowedSigners[account.ComputeKey()]) {
 		return w.parent.findMembers(account)
 	}
-	findSigner := w.newSignerIndex()
-	var members []client.Signer
-	for _, key := range account.Members {
-		if key.IsAccount() { // An order file can have such a definition, even one that contains itself.
-			continue
+	cache := w.getKeyCache()
+	listCachedMembers := func() []receipt.PublicKey {
+		return slices.DeleteFunc(slices.Clone(account.Members), func(key receipt.PublicKey) bool {
+			_, isCached := cache.signers.Load(key)
+			return !isCached || !w.allowsSigner(key)
+		})
+	}
+	keys := listCachedMembers()
+	// A gateway with many keys must not read them again for each order. A command has loaded only the keys that it names.
+	if len(keys) < account.Threshold || !cache.hasLoadedKeys.Load() {
+		if err := cache.loadKeys(w.Profile); err != nil {
+			return nil, err
 		}
-		if signer := findSigner(key); signer != nil {
-			members = append(members, signer)
-		}
+		keys = listCachedMembers()
+	}
+	members, err := collectSigners(keys, w.findKeySigner)
+	if err != nil {
+		return nil, err
 	}
 	return client.NewAccountSigner(account, members...)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/common/commandsigner"
@@ -21,6 +22,7 @@ type keyCache struct {
 	contacts                                sync.Map // set of receipt.PublicKey
 	names                                   nameCache
 	accounts                                sync.Map // receipt.PublicKey to identity.NamedAccount
+	hasLoadedKeys                           atomic.Bool
 	keyLoader, contactLoader, accountLoader directoryLoader
 }
 
@@ -94,6 +96,7 @@ func (c *keyCache) loadKeys(profile identity.Profile) error {
 			signer := client.NewRemoteSigner(remote.PublicKey, commandsigner.New(remote.Command, remote.Timeout).SignDigest)
 			c.signers.LoadOrStore(remote.PublicKey, func() client.Signer { return signer })
 		}
+		c.hasLoadedKeys.Store(true)
 		return errors.Join(err, remoteError)
 	})
 }

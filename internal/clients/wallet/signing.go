@@ -76,7 +76,7 @@ func (w *Wallet) hasSeveralSigners() (bool, error) {
 	accounts, err := w.getKeyCache().listAccountsOfThreshold1(w.Profile)
 	return slices.ContainsFunc(accounts, func(key receipt.PublicKey) bool {
 		_, err := w.FindSigner(key)
-		return err == nil && !(w.isRestricted() && w.allowsSigner(key))
+		return err == nil && (!w.isRestricted() || !w.allowsSigner(key))
 	}), err
 }
 
