@@ -13,7 +13,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
 )
 
-const maxTracePartCount = 256
+const maxTracePartCount = 1024
 
 func init() { registerCommand(newBenchCommand) }
 
@@ -107,7 +107,7 @@ func newBenchCombineCommand(env *environment) *cobra.Command {
 			if files.err != nil {
 				return files.closeFiles(nil)
 			}
-			report, err := loadgen.Combine(inputs)
+			report, err := loadgen.Combine(inputs, io.Discard)
 			return env.printBenchReport(report, files.closeFiles(err))
 		},
 	}

@@ -36,7 +36,7 @@ func newBenchAgeCommand(env *environment) *cobra.Command {
 }
 
 func (env *environment) ageLedger(ctx context.Context, ledgerName string, count int64) error {
-	s, err := env.openTestSession(ctx, client.DefaultMaxInFlight)
+	s, err := env.openTestSession(ctx, func(*client.Config) {})
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/benchmark/calllog"
 	"github.com/tevora-clearing/tessera/internal/benchmark/loadgen"
 	"github.com/tevora-clearing/tessera/internal/devnet"
@@ -33,6 +34,8 @@ type benchRunFlags struct {
 	tracePath, historyPath, partialResultPath, cpuProfilePath string
 	excludedLedgers                                           []string
 	startAtSeconds                                            int64
+	clientCount                                               int
+	isChild                                                   bool
 }
 
 func newBenchRunCommand(env *environment) *cobra.Command {
@@ -51,6 +54,13 @@ func newBenchRunCommand(env *environment) *cobra.Command {
 				return newUsageError("--probes needs --history")
 			case run.options.Deadline <= 0 || run.options.StallTimeout <= 0:
 				return newUsageError("--deadline and --timeout must be positive")
+			case run.clientCount < 1 || run.clientCount > maxTracePartCount || run.clientCount > 1 && run.historyPath != "":
+				return newUsageError("--clients is %d, expected 1 to %d, and 1 with --history", run.clientCount, maxTracePartCount)
+			case run.clientCount > 1:
+				return env.printBenchReport(run.replayInProcesses(command.Context(), env, command.Flags()))
+			case run.isChild:
+				_, err := run.replayTrace(command.Context(), env)
+				return err
 			}
 			return env.printBenchReport(run.replayTrace(command.Context(), env))
 		},
@@ -68,20 +78,34 @@ func newBenchRunCommand(env *environment) *cobra.Command {
 	flags.DurationVar(&run.options.StallTimeout, "timeout", loadgen.DefaultStallTimeout, "fail if no operation finishes for this long")
 	flags.StringSliceVar(&run.excludedLedgers, "exclude-ledger", nil, "also report the transfers that avoid this ledger, and the others, separately")
 	flags.Int64Var(&run.startAtSeconds, "start-at", 0, "start the timed part no earlier than this Unix time, in seconds")
+	flags.IntVar(&run.clientCount, "clients", 1, "divide the trace among this many client processes")
+	flags.BoolVar(&run.isChild, childFlag, false, "run as one process of --clients")
+	flags.Lookup(childFlag).Hidden = true
 	flags.StringVar(&run.partialResultPath, "partial-result", "", "write this generator's input to 'tessera bench combine' to this file")
 	flags.StringVar(&run.cpuProfilePath, "cpu-profile", "", "write the generator's CPU profile of the timed part to this file")
 	return command
 }
 
 func (run *benchRunFlags) replayTrace(ctx context.Context, env *environment) (*loadgen.Report, error) {
-	adviseHugeHeapOnce()
-	s, err := env.openTestSession(ctx, loadgen.MaxCallCount)
+	if !run.isChild {
+		adviseHugeHeapOnce()
+	}
+	s, err := env.openTestSession(ctx, func(config *client.Config) {
+		config.MaxInFlight = loadgen.MaxCallCount
+		if run.isChild {
+			useOwnCertificate(config)
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
 	defer s.Close()
 	options, input := run.options, env.stdin
-	options.Profile, options.Progress, options.StartAt = s.profile, env.stderr, time.Unix(run.startAtSeconds, 0)
+	options.Profile, options.Progress = s.profile, env.stderr
+	options.GetStartTime = func() (time.Time, error) { return time.Unix(run.startAtSeconds, 0), nil }
+	if run.isChild {
+		options.GetStartTime = env.waitForParent
+	}
 	for _, name := range run.excludedLedgers {
 		ledger, err := s.parseLedger(name)
 		if err != nil {
@@ -126,8 +150,8 @@ func (run *benchRunFlags) replayTrace(ctx context.Context, env *environment) (*l
 	return report, files.closeFiles(err)
 }
 
-func (env *environment) openTestSession(ctx context.Context, maxCallCount int) (*session, error) {
-	s, err := env.openSessionWithLimit(maxCallCount)
+func (env *environment) openTestSession(ctx context.Context, configure func(*client.Config)) (*session, error) {
+	s, err := env.openConfiguredSession(configure)
 	if err != nil {
 		return nil, err
 	}

@@ -36,15 +36,15 @@ func (env *environment) getProfile() identity.Profile {
 }
 
 func (env *environment) openSession() (*session, error) {
-	return env.openSessionWithLimit(client.DefaultMaxInFlight)
+	return env.openConfiguredSession(func(*client.Config) {})
 }
 
-func (env *environment) openSessionWithLimit(maxInFlight int) (*session, error) {
+func (env *environment) openConfiguredSession(configure func(*client.Config)) (*session, error) {
 	config, err := client.LoadConfig(env.directory)
 	if err != nil {
 		return nil, err
 	}
-	config.MaxInFlight = maxInFlight
+	configure(&config)
 	config.HandleWarning = func(err error) { env.printProgress("Warning: %v", err) }
 	connection, err := client.New(config)
 	if err != nil {

@@ -134,6 +134,10 @@ func (n *network) runLoad(ctx context.Context, load workload.Parameters, result 
 }
 
 func runSteady(ctx context.Context, n *network, p parameters, result *summary) error {
+	if p.clientCount > 1 {
+		n.generatorFlags = fmt.Sprint("--clients ", p.clientCount)
+		defer func() { n.generatorFlags = "" }()
+	}
 	_, err := n.runLoad(ctx, n.getNextWorkload(p.rate, p.seconds), result, nil)
 	return err
 }

@@ -25,6 +25,7 @@ type parameters struct {
 	feedCount, scanCount            int
 	keyQueryCount, basketCount      int
 	chainCount, hopCount            int
+	clientCount                     int
 	saleCount                       int
 	connectionCount                 int
 	strandedCount, tradeRate        int
@@ -52,6 +53,7 @@ func newParameterSet(p *parameters) *flag.FlagSet {
 	set.IntVar(&p.tradeRate, "trade-rate", 200, "retire-busiest: checked trades per second during the retirement")
 	set.IntVar(&p.chainCount, "chains", 100_000, "gateway-batch: receipts in the file")
 	set.IntVar(&p.hopCount, "hops", 3, "gateway-batch: sales of each receipt")
+	set.IntVar(&p.clientCount, "clients", 1, "steady: client processes that share the rate")
 	set.IntVar(&p.saleCount, "sales", 500, "idle-chain: dependent sales")
 	return set
 }

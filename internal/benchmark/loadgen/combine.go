@@ -82,8 +82,9 @@ func (p *partialResultReader) readLine() error {
 	return nil
 }
 
-// Combine returns the report of a run from the partial results of all its generators.
-func Combine(partialResults []io.Reader) (*Report, error) {
+// Combine returns the report of a run from the partial results of all its generators, and writes their union to combined.
+func Combine(partialResults []io.Reader, combined io.Writer) (*Report, error) {
+	output := bufio.NewWriter(combined)
 	var active []*partialResultReader
 	var parts []*Measurements
 	advanceReader := func(reader *partialResultReader) error {
@@ -91,7 +92,9 @@ func Combine(partialResults []io.Reader) (*Report, error) {
 		if reader.measurements != nil {
 			parts = append(parts, reader.measurements)
 		} else {
-			active = append(active, reader)
+			// The lowest number is last.
+			index, _ := slices.BinarySearchFunc(active, reader.number, func(other *partialResultReader, number int64) int { return cmp.Compare(number, other.number) })
+			active = slices.Insert(active, index, reader)
 		}
 		return err
 	}
@@ -102,13 +105,14 @@ func Combine(partialResults []io.Reader) (*Report, error) {
 	}
 	state := newFinalState()
 	for previous := int64(-1); len(active) > 0; {
-		slices.SortFunc(active, func(a, b *partialResultReader) int { return cmp.Compare(b.number, a.number) })
 		lowest := active[len(active)-1]
 		if lowest.number <= previous {
 			return nil, fmt.Errorf("%w: receipt %d is repeated or out of order", ErrInvalidPartialResult, lowest.number)
 		}
 		previous, active = lowest.number, active[:len(active)-1]
-		state.addLine([]byte(lowest.scanner.Text() + "\n"))
+		line := []byte(lowest.scanner.Text() + "\n")
+		state.addLine(line)
+		_, _ = output.Write(line) // Flush returns the error.
 		if err := advanceReader(lowest); err != nil {
 			return nil, err
 		}
@@ -118,5 +122,5 @@ func Combine(partialResults []io.Reader) (*Report, error) {
 	for _, part := range parts {
 		total.addMeasurements(part)
 	}
-	return total.buildReport(state), nil
+	return total.buildReport(state), errors.Join(json.NewEncoder(output).Encode(total), output.Flush())
 }

@@ -53,8 +53,8 @@ type Options struct {
 	Deadline time.Duration
 	// StallTimeout ends the run if operations are outstanding and none finishes for this long.
 	StallTimeout time.Duration
-	// StartAt delays time 0 of the trace, so that several generators start together.
-	StartAt time.Time
+	// GetStartTime, unless nil, is called after the set-up. It delays time 0 of the trace, so that several generators start together.
+	GetStartTime func() (time.Time, error)
 	// ExcludedLedgers, unless empty, makes the report separate the transfers from
 	// or to these ledgers from all others, to show the reach of a fault.
 	ExcludedLedgers label.Set

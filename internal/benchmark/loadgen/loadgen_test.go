@@ -138,6 +138,17 @@ func TestBenchRun(t *testing.T) {
 			t.Errorf("check result is %+v, expected 8 receipts with final reads", result)
 		}
 	})
+	t.Run("client_processes", func(t *testing.T) {
+		network := testNetwork{t, directory}
+		var report, combined loadgen.Report
+		network.requireSuccess(&report, mixedTrace, "bench", "run", "--trace", "-", "--clients", "8", "--partial-result", network.getPath("clients.result"))
+		network.assertDigest(&report, mixedTraceFinalState)
+		network.requireSuccess(&combined, "", "bench", "combine", network.getPath("clients.result"))
+		network.assertDigest(&combined, mixedTraceFinalState)
+		if exitCode, _ := network.runCommand(nil, `{"op":"issue","receipt":1,"ledger":200,"quantity_g":1}`, "bench", "run", "--trace", "-", "--clients", "2"); exitCode == 0 {
+			t.Error("exit code is 0 for a trace with an unknown ledger, expected a failure")
+		}
+	})
 	t.Run("split_and_combine", func(t *testing.T) {
 		network := testNetwork{t, directory}
 		if err := os.WriteFile(network.getPath("trace"), []byte(mixedTrace), 0o600); err != nil {

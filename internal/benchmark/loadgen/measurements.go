@@ -82,7 +82,6 @@ type Measurements struct {
 	// CPUTime is that of the generator's process from Start to End.
 	CPUTime time.Duration `json:"cpu_ns"`
 
-	// SampledOrders is not summed over generators.
 	SampledOrders []*SampledOrder `json:"sampled_orders,omitempty"`
 
 	RetryCounts      map[string]int `json:"retry_counts"`
@@ -152,6 +151,7 @@ func (m *Measurements) addMeasurements(other *Measurements) {
 		}
 	}
 	m.Unrelated.addSeries(&other.Unrelated)
+	m.SampledOrders = append(m.SampledOrders, other.SampledOrders[:min(len(other.SampledOrders), maxSampledOrders-len(m.SampledOrders))]...)
 	m.MaxRelatedGap = max(m.MaxRelatedGap, other.MaxRelatedGap)
 }
 

@@ -84,11 +84,11 @@ func FuzzCombine(f *testing.F) {
 	f.Add("1,2,3\n"+measurements, "0,2,3\n"+measurements)
 	f.Add("1,2,3\n"+measurements, "1,2,3\n")
 	f.Fuzz(func(t *testing.T, first, second string) {
-		report, err := Combine([]io.Reader{strings.NewReader(first), strings.NewReader(second)})
+		report, err := Combine([]io.Reader{strings.NewReader(first), strings.NewReader(second)}, io.Discard)
 		if errors.Is(err, ErrInvalidPartialResult) {
 			return
 		}
-		reversed, reversedErr := Combine([]io.Reader{strings.NewReader(second), strings.NewReader(first)})
+		reversed, reversedErr := Combine([]io.Reader{strings.NewReader(second), strings.NewReader(first)}, io.Discard)
 		err = errors.Join(err, reversedErr)
 		if err != nil || report.FinalDigest != reversed.FinalDigest {
 			t.Fatalf("the final digest depends on the order of the partial results; error is %v", err)

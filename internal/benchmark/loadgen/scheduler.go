@@ -169,7 +169,13 @@ func (s *scheduler) waitForWeight(limit int64) {
 func (r *runner) startClock() {
 	setupDuration := r.measureElapsed()
 	r.connectReplicas()
-	r.sleepFor(time.Until(r.StartAt))
+	if r.GetStartTime != nil && r.ctx.Err() == nil {
+		startTime, err := r.GetStartTime()
+		if err != nil {
+			r.abortRun(err)
+		}
+		r.sleepFor(time.Until(startTime))
+	}
 	if r.OnStart != nil && r.ctx.Err() == nil {
 		r.OnStart()
 	}

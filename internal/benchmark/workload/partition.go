@@ -5,12 +5,25 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 )
 
 // Partition distributes the lines of input over outputs so that each output is
 // a valid trace: receipts that ever share an operation go to the same output.
 // It reads input twice.
 func Partition(input io.ReadSeeker, outputs []io.Writer) error {
+	return distributeLines(input, outputs, selectPart)
+}
+
+// Subdivide is Partition for a trace that may itself be a part. Its hash is independent of that of Partition.
+func Subdivide(input io.ReadSeeker, outputs []io.Writer) error {
+	return distributeLines(input, outputs, func(root int64, partCount int) int {
+		index, _ := bits.Mul64(uint64(root)*0xd6e8feb86659fd93, uint64(partCount))
+		return int(index)
+	})
+}
+
+func distributeLines(input io.ReadSeeker, outputs []io.Writer, selectPart func(root int64, partCount int) int) error {
 	components := disjointSets{}
 	err := scanOperations(input, func(numbers []int64, _ []byte) error {
 		for _, number := range numbers[1:] {
