@@ -44,7 +44,9 @@ func (l *Ledger) prefetchMessage(summary *messageSummary) {
 		l.issuer.PrefetchReservation(&summary.orderID)
 	case summary.isForDestination:
 		l.destination.PrefetchOrder(&summary.orderID)
-		l.context.PrefetchArrival(&summary.receiptID)
+		if !summary.awaitsThirdLedger {
+			l.context.PrefetchArrival(&summary.receiptID)
+		}
 	}
 }
 

@@ -49,6 +49,10 @@ type messageSummary struct {
 	hasOneState                     bool
 	// The roles of this ledger that an Export or a Settle is for. isForIssuer covers every statement.
 	isForSource, isForDestination, isForIssuer bool
+	// precedesConfirmation means that the batch continues with its author's ConfirmExport of this Export's order.
+	precedesConfirmation bool
+	// awaitsThirdLedger means that the Export's order has an issuer besides its author and this ledger.
+	awaitsThirdLedger bool
 
 	orderID receipt.OrderID
 	// receiptID and version are those of the first receipt that the message names.
@@ -123,9 +127,20 @@ func (p *preparer) fillArena(arena *batchArena, batches []PreparedBatch, verifie
 		}
 	}
 	work.hashTransfers(storeID)
+	for index := range batches {
+		markConfirmedExports(arena.summaries[batches[index].firstIndex:][:len(batches[index].Encoded)])
+	}
 	for _, use := range work.signatures.takeInvalidUses(verifier) {
 		arena.unsignedSteps[use.inputIndex] = append(arena.unsignedSteps[use.inputIndex], use.stepIndex)
 		arena.summaries[use.inputIndex].isInvalidStatement = true
+	}
+}
+
+// markConfirmedExports takes the summaries of one batch. A source that is an issuer sends the two messages together.
+func markConfirmedExports(summaries []messageSummary) {
+	for index := 1; index < len(summaries); index++ {
+		export, next := &summaries[index-1], &summaries[index]
+		export.precedesConfirmation = export.isForDestination && next.kind == message.KindConfirmExport && next.orderID == export.orderID
 	}
 }
 
@@ -138,6 +153,7 @@ func (p *preparer) summarizeMessage(summary *messageSummary, m *transition.State
 	summary.receiptID, summary.version, summary.hasOneState = m.States[0].ID, m.States[0].Version, len(m.States) == 1
 	summary.isForIssuer = block.CollectIssuers(m.States).Contains(p.id)
 	summary.isForDestination = m.Kind == message.KindExport && m.Order.Header.Destination == p.id && destination.IsCompleteExport(&m.Message, m.Author)
+	summary.awaitsThirdLedger = !m.Order.Header.Issuers.IsSubsetOf(label.NewSet(m.Author, p.id))
 	for index := range m.Steps {
 		summary.isInvalidStatement = summary.isInvalidStatement || m.Steps[index].Err != nil
 	}
@@ -183,6 +199,7 @@ func (b *PreparedBatch) GetOrderID(index int) receipt.OrderID { return b.getSumm
 func (b *PreparedBatch) loadMessage(index int, loaded *block.Message) {
 	summary := b.getSummary(index)
 	loaded.Load(b.Sender, b.SenderHeight, &summary.orderID, b.Encoded[index])
+	loaded.PrecedesConfirmation = summary.precedesConfirmation
 	if summary.isInvalidStatement {
 		loaded.UnsignedSteps = b.arena.unsignedSteps[b.firstIndex+index]
 	}

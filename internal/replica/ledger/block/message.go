@@ -20,6 +20,8 @@ type Message struct {
 	SenderHeight uint64
 	// UnsignedSteps holds the indexes of the steps of an Export that have an invalid signature.
 	UnsignedSteps []int
+	// PrecedesConfirmation means that the next message of the author is the ConfirmExport of this Export's order.
+	PrecedesConfirmation bool
 
 	hasSteps, hasDigests bool
 }
@@ -41,7 +43,7 @@ func (m *Message) Release() { messagePool.Put(m) }
 func (m *Message) Load(author label.LedgerID, senderHeight uint64, orderID *receipt.OrderID, encoded []byte) {
 	state.CheckStoredValue("message", m.Reload(author, encoded, *orderID))
 	m.Encoded, m.Issuers, m.SenderHeight, m.UnsignedSteps = encoded, CollectIssuers(m.States), senderHeight, nil
-	m.hasSteps, m.hasDigests = false, false
+	m.PrecedesConfirmation, m.hasSteps, m.hasDigests = false, false, false
 }
 
 // EnsureSteps sets Steps, except for their digests and the outputs of a Restore.

@@ -43,6 +43,9 @@ func (r *Rules) HandleExport(export *block.Message) {
 		order.requiredIssuers = r.SelectAwaitedIssuers(&export.Order.Order)
 	}
 	order.exportedBy.Add(export.Author)
+	if export.PrecedesConfirmation { // It may as well precede the Export, which then need not be held.
+		order.reservedBy.Add(export.Author)
+	}
 	r.evaluateOrder(&order, export)
 }
 
