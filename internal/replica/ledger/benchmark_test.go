@@ -89,6 +89,8 @@ func runForEachMix(b *testing.B, runBenchmark func(b *testing.B, mix workloadMix
 		mix := workloadMix{mergePeriod: 1, mergeInputCount: inputCount, hasStandardCycle: true}
 		b.Run(fmt.Sprint("cycles_of_", inputCount), func(b *testing.B) { runBenchmark(b, mix, *benchmarkRoundSize/standardMix.mergePeriod) })
 	}
+	longCycle := workloadMix{mergePeriod: 1, mergeInputCount: 10, hasStandardCycle: true, extraHopCount: 15}
+	b.Run("18_hops_of_10_issuers", func(b *testing.B) { runBenchmark(b, longCycle, *benchmarkRoundSize/100) })
 }
 
 func runWorkloadBenchmark(b *testing.B, mix workloadMix, roundSize int) {

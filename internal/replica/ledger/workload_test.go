@@ -62,6 +62,8 @@ type workloadMix struct {
 	mergeInputCount           int
 	// hasStandardCycle takes a merge's inputs from distinct ledgers that issued them, and splits at the controller.
 	hasStandardCycle bool
+	// extraHopCount is added to the three transfers of a merged receipt.
+	extraHopCount int
 }
 
 var standardMix = workloadMix{transferItemCount: 1, basketPeriod: 1000, mergePeriod: 200, mergeInputCount: 10}
@@ -181,8 +183,13 @@ func (w *workload) submitOrder(items []receipt.Item, inputIndexes, outputIndexes
 	for position, index := range outputIndexes {
 		w.states[index] = outputs[position]
 	}
+	abbreviations := signed.request.EncodeAbbreviations()
 	for source := range order.Sources().All() {
-		w.requests[source] = append(w.requests[source], signed.request.AppendTo(make([]byte, 0, 200)))
+		encoded := abbreviations[source]
+		if encoded == nil {
+			encoded = signed.request.AppendTo(make([]byte, 0, 200))
+		}
+		w.requests[source] = append(w.requests[source], encoded)
 	}
 }
 
@@ -213,7 +220,8 @@ func (w *workload) submitSplit(indexes []int) {
 }
 
 func (w *workload) submitOrders(transferCount int) {
-	const hotStride, splitAge = 50, 4 * settlementRounds
+	const hotStride = 50
+	splitAge := (4 + w.mix.extraHopCount) * settlementRounds
 	for range transferCount {
 		if w.mix.transferItemCount > 0 {
 			first := w.reserveReceipt(drawElement(w.random, hotStride, hotStride, hotStride, 1), settlementRounds)
@@ -297,7 +305,7 @@ func packInputs(inputs [][]byte) [][]byte {
 
 // checkFinalStates finishes all orders, and checks that each receipt is confirmed in its expected state.
 func (w *workload) checkFinalStates() {
-	for range 6 * settlementRounds {
+	for range (6 + w.mix.extraHopCount) * settlementRounds {
 		w.runRound(0)
 	}
 	for index := range w.states {
