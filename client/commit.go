@@ -208,12 +208,22 @@ func (op *operation) checkRegistrations(outcome *Outcome) error {
 	if len(outcome.registrations) == 0 || len(outcome.Receipts) == 0 {
 		return nil
 	}
+	var checkedEvent []byte
 	outputs := make([]receipt.State, 0, 1)
 	for index := range outcome.Receipts {
 		outputs = append(outputs, outcome.Receipts[index].State)
 	}
 	for index := range outcome.registrations {
-		if err := outcome.registrations[index].checkRegistration(op.ID, op.Destination, op.headerIssuers, outputs); err != nil {
+		registration := &outcome.registrations[index]
+		// All the issuers of a single output certify the same event.
+		hasShare := len(outputs) == 1 && outputs[0].Backing.Contains(registration.certified.Header.Ledger)
+		if hasShare && bytes.Equal(registration.event, checkedEvent) {
+			continue
+		}
+		if hasShare {
+			checkedEvent = registration.event
+		}
+		if err := registration.checkRegistration(op.ID, op.Destination, op.headerIssuers, outputs); err != nil {
 			return err
 		}
 	}

@@ -35,7 +35,7 @@ func ApplyItem(outputs []State, orderID OrderID, header *OrderHeader, itemIndex 
 			return outputs, fmt.Errorf("%w: receipt %v", ErrStateMismatch, item.Inputs[index].ID)
 		}
 	}
-	return produceOutputs(outputs, orderID, header, itemIndex, item, states)
+	return produceOutputs(outputs, orderID, header, itemIndex, item, states, nil)
 }
 
 // ApplyDecodedItem is ApplyItem for states that DecodeWithStates returned with
@@ -44,38 +44,52 @@ func ApplyDecodedItem(outputs []State, orderID OrderID, header *OrderHeader, ite
 	if err := checkInputs(header, item, states); err != nil {
 		return outputs, err
 	}
-	return produceOutputs(outputs, orderID, header, itemIndex, item, states)
+	return produceOutputs(outputs, orderID, header, itemIndex, item, states, nil)
 }
 
-func produceOutputs(outputs []State, orderID OrderID, header *OrderHeader, itemIndex int, item *Item, states []State) ([]State, error) {
-	start := len(outputs)
-	outputs = codec.Resize(outputs, start+item.OutputCount())
-	produced, terms := outputs[start:], computeOutputTerms(item, &states[0])
-	for index := range produced {
+// ApplyItemForIssuer is ApplyDecodedItem for an issuer of one of states. It appends only the outputs that carry its backing.
+func ApplyItemForIssuer(outputs []State, orderID OrderID, header *OrderHeader, itemIndex int, item *Item, states []State, issuer label.LedgerID) ([]State, error) {
+	if err := checkInputs(header, item, states); err != nil {
+		return outputs, err
+	}
+	return produceOutputs(outputs, orderID, header, itemIndex, item, states, &issuer)
+}
+
+// produceOutputs omits the outputs of a Split that lack the backing of issuer, unless that is nil.
+func produceOutputs(outputs []State, orderID OrderID, header *OrderHeader, itemIndex int, item *Item, states []State, issuer *label.LedgerID) ([]State, error) {
+	if item.Type == Split {
+		if err := checkSplit(item.Outputs, &states[0]); err != nil {
+			return outputs, err
+		}
+	}
+	start, terms := len(outputs), computeOutputTerms(item, &states[0])
+	for index := range item.OutputCount() {
+		if item.Type == Split && issuer != nil && !item.Outputs[index].Backing.Contains(*issuer) {
+			continue
+		}
 		// A literal would be built on the stack and then copied.
-		output := &produced[index]
+		outputs = codec.Resize(outputs, len(outputs)+1)
+		output := &outputs[len(outputs)-1]
 		output.Version, output.Kind, output.Backing, output.Controller = 0, states[0].Kind, output.Backing[:0], header.Destination
 		output.Owner = item.Owner
 		output.Origin, output.Terms = orderID.Origin(), terms
-		if item.Type != Transfer {
-			produced[index].ID = item.DeriveOutputID(orderID, header, Position{Item: itemIndex, Index: index})
+		switch item.Type {
+		case Transfer:
+			output.ID, output.Version = states[0].ID, states[0].Version+1
+			output.Backing = append(output.Backing, states[0].Backing...)
+			continue
+		case Merge:
+			err := applyMerge(output, states)
+			if err == nil {
+				err = item.checkMergedShares(output.Backing, states)
+			}
+			if err != nil {
+				return outputs[:start], err
+			}
+		case Split:
+			output.Owner, output.Backing = item.Outputs[index].Owner, append(output.Backing, item.Outputs[index].Backing...)
 		}
-	}
-	var err error
-	switch item.Type {
-	case Transfer:
-		produced[0].ID, produced[0].Version = states[0].ID, states[0].Version+1
-		produced[0].Backing = append(produced[0].Backing, states[0].Backing...)
-	case Merge:
-		err = applyMerge(&produced[0], states)
-		if err == nil {
-			err = item.checkMergedShares(produced[0].Backing, states)
-		}
-	case Split:
-		err = applySplit(produced, item.Outputs, &states[0])
-	}
-	if err != nil {
-		return outputs[:start], err
+		output.ID = item.DeriveOutputID(orderID, header, Position{Item: itemIndex, Index: index})
 	}
 	return outputs, nil
 }
@@ -143,7 +157,7 @@ func applyMerge(merged *State, states []State) error {
 	return nil
 }
 
-func applySplit(produced []State, outputs []Output, state *State) error {
+func checkSplit(outputs []Output, state *State) error {
 	remainder := append(make(Backing, 0, 16), state.Backing...)
 	for outputIndex := range outputs {
 		output := &outputs[outputIndex]
@@ -154,8 +168,6 @@ func applySplit(produced []State, outputs []Output, state *State) error {
 			}
 			remainder[index].Quantity -= share.Quantity
 		}
-		produced[outputIndex].Owner = output.Owner
-		produced[outputIndex].Backing = append(produced[outputIndex].Backing, output.Backing...)
 	}
 	if unassigned := remainder.Total(); unassigned != 0 {
 		return fmt.Errorf("%w: outputs omit %d mg of receipt %v", ErrNotConserved, unassigned, state.ID)

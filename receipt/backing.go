@@ -116,7 +116,18 @@ func (b Backing) AppendTo(buffer []byte) []byte {
 // decode reads the canonical encoding into b, reusing its memory.
 func (b *Backing) decode(reader *codec.Reader) {
 	*b = codec.Resize(*b, reader.ReadCount("issuer", label.MaxLedgers))
-	for index := range *b {
-		(*b)[index] = Share{Issuer: label.LedgerID(reader.ReadUint8()), Quantity: reader.ReadUvarint()}
+	shares := *b
+	encoded, offset := reader.Position()
+	for len(shares) > 0 && offset < len(encoded) {
+		quantity, size := codec.DecodeShortUvarint(encoded[offset+1:])
+		if size == 0 {
+			break
+		}
+		shares[0] = Share{Issuer: label.LedgerID(encoded[offset]), Quantity: quantity}
+		shares, offset = shares[1:], offset+1+size
+	}
+	reader.Advance(offset, nil)
+	for index := range shares {
+		shares[index] = Share{Issuer: label.LedgerID(reader.ReadUint8()), Quantity: reader.ReadUvarint()}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/label"
@@ -21,6 +22,9 @@ const (
 	// RoutingKeyOffset locates the routing key in an order ID.
 	RoutingKeyOffset = 8
 )
+
+// singleInputCounts starts with the inputCounts of every order that has one input per issuer.
+var singleInputCounts = strings.Repeat("\x01", label.MaxLedgers)
 
 // NamesIssuers is false for a header that an earlier release has signed, and before SetIssuers.
 func (h *OrderHeader) NamesIssuers() bool { return !h.Issuers.IsEmpty() }
@@ -40,6 +44,9 @@ func (h *OrderHeader) HasIssuersOf(states []State) bool {
 
 // CountInputsOf returns the number of inputs that carry the backing of issuer.
 func (h *OrderHeader) CountInputsOf(issuer label.LedgerID) int {
+	if h.Issuers.Contains(issuer) && h.inputCounts != "" && strings.HasPrefix(singleInputCounts, h.inputCounts) {
+		return 1
+	}
 	counts := []byte(h.inputCounts)
 	for member := range h.Issuers.All() {
 		count, size := binary.Uvarint(counts)
@@ -52,8 +59,9 @@ func (h *OrderHeader) CountInputsOf(issuer label.LedgerID) int {
 }
 
 func countInputsByIssuer(states []State) (issuers label.Set, inputCounts string) {
-	if len(states) == 1 && len(states[0].Backing) == 1 {
-		return states[0].Backing.Issuers(), "\x01"
+	if len(states) == 1 {
+		issuers = states[0].Backing.Issuers()
+		return issuers, singleInputCounts[:issuers.Len()]
 	}
 	var counts [label.MaxLedgers]uint16
 	for index := range states {
@@ -96,13 +104,19 @@ func (h *OrderHeader) appendIssuers(buffer []byte) []byte {
 
 func (h *OrderHeader) decodeIssuers(reader *codec.Reader) {
 	reader.Advance(h.Issuers.DecodeAt(reader.Position()))
-	start := reader.Offset()
-	for range h.Issuers.Len() {
-		if reader.ReadBounded("issuer's input count", MaxInputs) == 0 {
-			reader.Failf("an issuer's input count is 0")
+	encoded, start := reader.Position()
+	h.inputCounts = singleInputCounts[:h.Issuers.Len()]
+	if end := start + len(h.inputCounts); end <= len(encoded) && string(encoded[start:end]) == h.inputCounts {
+		reader.Advance(end, nil)
+	} else {
+		for range h.Issuers.Len() {
+			if reader.ReadBounded("issuer's input count", MaxInputs) == 0 {
+				reader.Failf("an issuer's input count is 0")
+			}
 		}
+		h.inputCounts = string(reader.SliceFrom(start))
 	}
-	h.inputCounts, h.routingKey = string(reader.SliceFrom(start)), reader.ReadUint8()
+	h.routingKey = reader.ReadUint8()
 	if !h.NamesIssuers() {
 		reader.Failf("the header's issuers are present but empty")
 	}

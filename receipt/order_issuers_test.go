@@ -61,7 +61,7 @@ func TestValidateChecksTheIssuersOfTheHeader(t *testing.T) {
 	}
 }
 
-func TestRegisteredOutputsHashCoversOnlyTheIssuersShares(t *testing.T) {
+func TestRegisteredOutputsHashCoversOnlyTheIssuersOutputs(t *testing.T) {
 	const issuer, other = 1, 3
 	newOutputs := func() []receipt.State {
 		return []receipt.State{newState(1, receipt.Share{Issuer: issuer, Quantity: 10}, receipt.Share{Issuer: other, Quantity: 5}), newState(2), newState(3, receipt.Share{Issuer: other, Quantity: 5})}
@@ -75,7 +75,7 @@ func TestRegisteredOutputsHashCoversOnlyTheIssuersShares(t *testing.T) {
 		"controller":              {true, func(outputs []receipt.State) { outputs[1].Controller++ }},
 		"terms":                   {true, func(outputs []receipt.State) { outputs[1].Terms = &allTerms }},
 		"order of the outputs":    {true, slices.Reverse[[]receipt.State]},
-		"another issuer's share":  {false, func(outputs []receipt.State) { outputs[0].Backing = outputs[0].Backing[:1] }},
+		"another issuer's share":  {true, func(outputs []receipt.State) { outputs[0].Backing = outputs[0].Backing[:1] }},
 		"another issuer's output": {false, func(outputs []receipt.State) { outputs[2].Owner[0]++ }},
 	} {
 		edited := newOutputs()

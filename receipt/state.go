@@ -102,7 +102,10 @@ func (s *State) AppendTo(buffer []byte) []byte {
 		buffer = s.Terms.appendTo(append(buffer, termsPrefix))
 	}
 	buffer = codec.AppendString(buffer, s.Kind)
-	buffer = s.Backing.AppendTo(buffer)
+	buffer = codec.AppendCount(buffer, len(s.Backing))
+	for _, share := range s.Backing { // This is Backing.AppendTo. The owner covers what AppendUvarint overwrites.
+		buffer = codec.AppendUvarint(append(buffer, byte(share.Issuer)), share.Quantity)
+	}
 	buffer = append(buffer, s.Owner[:]...)
 	buffer = append(buffer, byte(s.Controller))
 	return append(buffer, s.Origin[:]...)

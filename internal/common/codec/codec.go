@@ -181,6 +181,10 @@ func (r *Reader) ReadUvarint() uint64 {
 		r.offset++
 		return uint64(unread[0])
 	}
+	if value, size := DecodeShortUvarint(r.data[r.offset:]); size > 0 {
+		r.offset += size
+		return value
+	}
 	value, size := binary.Uvarint(r.data[r.offset:])
 	if size <= 0 || (size > 1 && r.data[r.offset+size-1] == 0) {
 		r.Failf("varint is truncated, too large or not minimal")

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/identifier"
 	"github.com/tevora-clearing/tessera/internal/common/transition"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -82,14 +83,14 @@ func AppendEventKeys(keys []uint64, event *message.Event) []uint64 {
 	return keys
 }
 
-// AppendStatementKeys appends the keys of the order and of the receipts that statement consumes or produces.
-func AppendStatementKeys(keys []uint64, statement *transition.Statement) []uint64 {
+// AppendStatementKeys appends the keys of the order and of the receipts that statement, which receiver has got, consumes or produces.
+func AppendStatementKeys(keys []uint64, statement *transition.Statement, receiver label.LedgerID) []uint64 {
 	keys = append(keys, ForOrder(statement.OrderID))
 	for index := range statement.States {
 		keys = append(keys, ForReceipt(statement.States[index].ID))
 	}
 	if order := &statement.Order; statement.Kind == message.KindExport && order.Header.NamesIssuers() {
-		keys = AppendNewIDKeys(keys, &statement.OrderID, order)
+		keys = AppendNewIDKeys(keys, &statement.OrderID, order, receiver)
 	}
 	if statement.Kind != message.KindSettle {
 		return keys
@@ -104,12 +105,15 @@ func AppendStatementKeys(keys []uint64, statement *transition.Statement) []uint6
 	return keys
 }
 
-// AppendNewIDKeys appends the keys of the receipts that order creates. An issuer's only record of
-// a merge or split can be its Export or its own request, since a SettleNotice names no receipt.
-func AppendNewIDKeys(keys []uint64, orderID *receipt.OrderID, order *receipt.PartialOrder) []uint64 {
-	for index := range order.Items {
-		for _, id := range order.ListNewIDs(*orderID, index) {
-			keys = append(keys, ForReceipt(id))
+// AppendNewIDKeys appends the keys of the receipts that order creates, but for the outputs of a split that lack the backing of issuer.
+// An issuer's only record of a merge or split can be its Export or its own request, since a SettleNotice names no receipt.
+func AppendNewIDKeys(keys []uint64, orderID *receipt.OrderID, order *receipt.PartialOrder, issuer label.LedgerID) []uint64 {
+	for itemIndex := range order.Items {
+		item := &order.Items[itemIndex]
+		for index := range item.OutputCount() {
+			if item.Type == receipt.Merge || item.Type == receipt.Split && item.Outputs[index].Backing.Contains(issuer) {
+				keys = append(keys, ForReceipt(item.DeriveOutputID(*orderID, &order.Header, receipt.Position{Item: order.ItemIndex(itemIndex), Index: index})))
+			}
 		}
 	}
 	return keys

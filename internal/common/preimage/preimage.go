@@ -30,6 +30,11 @@ func HashEncodedState(encoded []byte) [32]byte {
 	return hashing.Sum256(append(append(make([]byte, 0, BufferSize), StateTag...), encoded...))
 }
 
+// HashEncodedOutputs returns the hash that an issuer certifies for the concatenated encodings of the states that it registers.
+func HashEncodedOutputs(encoded []byte) [32]byte {
+	return hashing.Sum256(append(append(make([]byte, 0, BufferSize), OutputsTag...), encoded...))
+}
+
 // AppendOrderPrefix appends what precedes the header in the input of an order ID.
 func AppendOrderPrefix(buffer, networkID []byte, namesIssuers bool) []byte {
 	tag := EarlierOrderTag

@@ -30,13 +30,13 @@ func ListIndexKeys(entry *storagetypes.Entry) []uint64 {
 	}
 	certified, _ := proof.ParseCertifiedHeader(entry.CertifiedHeader)
 	deliveries, _ := payload.ParseDeliveries()
-	collector := keyCollector{network: certified.Header.Network, keys: AppendOwnerKeys(nil, payload.Requests, entry.Events)}
+	collector := keyCollector{network: certified.Header.Network, ledger: certified.Header.Ledger, keys: AppendOwnerKeys(nil, payload.Requests, entry.Events)}
 	for event := range iterateEvents(entry.Events, func(message.EventKind) bool { return true }) {
 		collector.addEvent(event)
 	}
 	for orderID, order := range IterateOrders(collector.network, payload.Requests) {
 		if order.Header.Issuers.Contains(certified.Header.Ledger) {
-			collector.keys = indexkey.AppendNewIDKeys(collector.keys, &orderID, order)
+			collector.keys = indexkey.AppendNewIDKeys(collector.keys, &orderID, order, collector.ledger)
 		}
 	}
 	for author, encoded := range IterateMessages(deliveries, payload.Requests) {
@@ -65,6 +65,7 @@ func iterateEvents(encodedEvents []byte, isSelected func(message.EventKind) bool
 
 type keyCollector struct {
 	network   receipt.NetworkID
+	ledger    label.LedgerID
 	keys      []uint64
 	statement transition.Statement
 }
@@ -84,7 +85,7 @@ func (c *keyCollector) addStatement(author label.LedgerID, encoded []byte) {
 	}
 	err := c.statement.Parse(c.network, author, encoded)
 	if err == nil {
-		c.keys = indexkey.AppendStatementKeys(c.keys, &c.statement)
+		c.keys = indexkey.AppendStatementKeys(c.keys, &c.statement, c.ledger)
 	}
 }
 

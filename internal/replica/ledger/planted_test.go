@@ -104,7 +104,7 @@ func TestPlantedTransferBugs(t *testing.T) {
 		{"live_receipt", "destination/slots.go", "contents.status == message.StatusActive || ", ""},
 		{"secondary_confirmation", "destination/settle.go", "if s.hasSecondarySlot {", "if false {"},
 		{"replaced_tombstone", "destination/slots.go", "slot.replacedMinVersion > 0", "false"},
-		{"second_spend", "issuer/statements.go", "r.entry.phase != entryResting || ", ""},
+		{"second_spend", "issuer/statements.go", "entryPhase(state.GetFlags(head)) != entryResting || ", ""},
 		{"input_count", "issuer/reservation.go", "len(v.inputs) == v.inputCount && ", ""},
 		{"declined_step", "issuer/statements.go", "r.step.isDeclined || r.step.outline.mode != receipt.ModeFast", "false"},
 		{"author_of_notice", "issuer/registration.go", "case reserved.destination != author:", "case false:"},

@@ -52,7 +52,7 @@ var modelBugs = []plantedBug{
 var ruleBugs = []plantedBug{
 	{"forget_precedes_acknowledgement", soundness.NeverHalfApplied, rulesDirectory + "destination/pruning.go", "isAcknowledged = false", ""},
 	{"incomplete_reservation_is_confirmed", soundness.NeverHalfApplied + "|" + soundness.SavedIsFinal + "|" + soundness.ConditionsEnforced, rulesDirectory + "issuer/reservation.go", "return len(v.inputs) == v.inputCount && ", "return "},
-	{"registry_reserves_twice", soundness.OneController, rulesDirectory + "issuer/statements.go", "r.entry.phase != entryResting || ", ""},
+	{"registry_reserves_twice", soundness.OneController, rulesDirectory + "issuer/statements.go", "entryPhase(state.GetFlags(head)) != entryResting || ", ""},
 	{"destination_ignores_issuer_list", soundness.ConditionsEnforced, rulesDirectory + "destination/settlement.go", "return order.Header.HasIssuersOf(s.states)", "return true"},
 	{"abandonment_ignores_parked_settle", soundness.RefusedIsFinal, rulesDirectory + "issuer/read.go", "return parked.outline.mode == receipt.ModeFast || ", "return "},
 	{"undone_without_a_retired_source", soundness.RefusedIsFinal, rulesDirectory + "issuer/undone_orders.go", "!r.shared.Retired.Contains(parked.Source) || ", ""},

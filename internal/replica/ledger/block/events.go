@@ -32,12 +32,12 @@ func (c *Context) IndexStatement(statement *Message) {
 	if statement.Kind == message.KindSettle {
 		statement.EnsureSteps()
 	}
-	c.addIndexKeys(indexkey.AppendStatementKeys(c.indexKeys[:0], &statement.Statement))
+	c.addIndexKeys(indexkey.AppendStatementKeys(c.indexKeys[:0], &statement.Statement, c.ID))
 }
 
 // IndexNewIDs lets the archive find the request of order by the receipts that it creates.
 func (c *Context) IndexNewIDs(orderID *receipt.OrderID, order *receipt.Order) {
-	c.addIndexKeys(indexkey.AppendNewIDKeys(c.indexKeys[:0], orderID, &receipt.PartialOrder{Order: *order}))
+	c.addIndexKeys(indexkey.AppendNewIDKeys(c.indexKeys[:0], orderID, &receipt.PartialOrder{Order: *order}, c.ID))
 }
 
 // addIndexKeys keeps the memory of keys as c.indexKeys.

@@ -1,8 +1,11 @@
 package issuer
 
 import (
+	"bytes"
+
 	"github.com/tevora-clearing/tessera/internal/common/preimage"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -43,6 +46,12 @@ func (r *Registry) decodeEntry(key, head []byte, destination *entry) {
 	destination.phase, destination.encoded, destination.head = entryPhase(state.GetFlags(head)), encoded[:end], head
 }
 
+// matchesEntry reports whether the entry of encodedState's ID, whose head is head, has that state. It overwrites r.valueBuffer.
+func (r *Rules) matchesEntry(head, encodedState []byte) bool {
+	r.valueBuffer = r.entries.AppendBody(r.valueBuffer[:0], encodedState[:state.IDSize], head)
+	return bytes.HasPrefix(r.valueBuffer, encodedState[state.IDSize:]) // No state's encoding is a prefix of another's.
+}
+
 func (r *Registry) hasEntry(id *receipt.ID) bool { return state.HasKey(r.entries.Heads, id[:]) }
 
 func (r *Registry) putEntry(phase entryPhase, encodedState []byte) {
@@ -56,14 +65,18 @@ func (r *Registry) setEntryPhase(loaded *entry, phase entryPhase) {
 
 // registerState makes value the resting state of its ID, and queues the steps that are parked on it.
 func (r *Rules) registerState(value *receipt.State) {
-	if value.Controller == r.ID {
-		r.entries.DeleteRecord(value.ID[:])
+	r.valueBuffer = value.AppendTo(r.valueBuffer[:0])
+	r.registerEncodedState(r.valueBuffer, value.Controller)
+}
+
+func (r *Rules) registerEncodedState(encoded []byte, controller label.LedgerID) {
+	if controller == r.ID {
+		r.entries.DeleteRecord(encoded[:state.IDSize])
 	} else {
-		r.valueBuffer = value.AppendTo(r.valueBuffer[:0])
-		r.putEntry(entryResting, r.valueBuffer)
+		r.putEntry(entryResting, encoded)
 	}
 	if !r.stepWaiters.IsEmpty() {
-		r.wakeSteps(value.Digest())
+		r.wakeSteps(preimage.HashEncodedState(encoded))
 	}
 }
 

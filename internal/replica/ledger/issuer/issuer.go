@@ -87,6 +87,7 @@ type Rules struct {
 	entry         entry
 	record        state.Record
 	outputs       []receipt.State
+	registered    outputList
 	mergedBacking receipt.Backing
 	views         []message.ReceiptView
 	valueBuffer   []byte
@@ -116,5 +117,8 @@ func (r *Rules) PrefetchReservedEntry(orderID *receipt.OrderID) {
 	if value, found := r.reservations.Get(orderID[:]); found {
 		r.entries.PrefetchRecord(peekLastInputID(value))
 		r.Registrations.PrefetchDecision(orderID)
+		if peekIssuers(value).Len() > 1 {
+			r.settlements.PrefetchAbsent(orderID[:])
+		}
 	}
 }

@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
+	"github.com/tevora-clearing/tessera/internal/common/preimage"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/block"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/label"
@@ -42,8 +44,9 @@ func (r *Rules) applySettle(s *step, reserved *reservation) bool {
 	if isVoid || !hasSameInputs || !reserved.isComplete() {
 		return false
 	}
-	r.outputs = appendDecodedStates(r.outputs[:0], s.outputs)
-	return r.registerOutputs(reserved, r.outputs)
+	r.registered.reset()
+	r.registered.addStates(s.outputs)
+	return r.registerOutputs(reserved)
 }
 
 // settleReservation registers the outputs that follow from the reservation alone, and reports whether it could.
@@ -51,59 +54,53 @@ func (r *Rules) settleReservation(reserved *reservation) bool {
 	if !reserved.isComplete() {
 		return false
 	}
-	r.outputs = r.outputs[:0]
+	r.registered.reset()
 	for inputs := reserved.inputs; len(inputs) > 0; {
 		count := 1
 		for count < len(inputs) && inputs[count].position.Item == inputs[0].position.Item {
 			count++
 		}
-		if !inputs[0].isMerged {
-			r.outputs = appendDecodedStates(r.outputs, r.getOutputs(&inputs[0]))
-		} else if !r.appendMergedOutput(inputs[:count]) {
+		switch outputs := r.getOutputs(&inputs[0]); {
+		case receipt.ID(outputs) == inputs[0].id:
+			r.registered.addState(outputs, false)
+		case !inputs[0].isMerged:
+			r.registered.addStates(outputs)
+		case !r.addMergedOutput(inputs[:count]):
 			return false
 		}
 		inputs = inputs[count:]
 	}
-	return r.registerOutputs(reserved, r.outputs)
+	return r.registerOutputs(reserved)
 }
 
-// appendMergedOutput adds the declared output of a merge to r.outputs, and reports whether this issuer's share of it is the sum of inputs.
-func (r *Rules) appendMergedOutput(inputs []reservedInput) bool {
-	start := len(r.outputs)
-	r.outputs = appendDecodedStates(r.outputs, r.getOutputs(&inputs[0]))
-	if len(r.outputs) == start+1 {
+// addMergedOutput adds the declared output of a merge to r.registered, and reports whether this issuer's share of it is the sum of inputs.
+func (r *Rules) addMergedOutput(inputs []reservedInput) bool {
+	r.outputs = codec.Resize(r.outputs, 2)
+	merged, share, encoded := &r.outputs[0], &r.outputs[1], r.getOutputs(&inputs[0])
+	encoded = encoded[decodeOutput(share, encoded):]
+	if len(encoded) == 0 {
 		return false // Without the first input, a false count would allow a second output with the same ID.
 	}
-	r.outputs[start], r.outputs[start+1] = r.outputs[start+1], r.outputs[start]
-	remainder := r.outputs[start].SelectShare(r.ID).Backing[0].Quantity
+	decodeOutput(merged, encoded)
+	r.registered.addState(encoded, true)
+	remainder := merged.SelectShare(r.ID).Backing[0].Quantity
 	for index := range inputs {
 		if index > 0 {
-			r.outputs = appendDecodedStates(r.outputs, r.getOutputs(&inputs[index]))
+			decodeOutput(share, r.getOutputs(&inputs[index]))
 		}
-		share := &r.outputs[start+1]
-		if share.Kind != r.outputs[start].Kind || share.Backing[0].Quantity > remainder {
+		if share.Kind != merged.Kind || share.Backing[0].Quantity > remainder {
 			return false
 		}
-		remainder, r.outputs = remainder-share.Backing[0].Quantity, r.outputs[:start+1]
+		remainder -= share.Backing[0].Quantity
 	}
 	return remainder == 0
 }
 
-func appendDecodedStates(states []receipt.State, encoded []byte) []receipt.State {
-	for offset := 0; offset < len(encoded); {
-		states = state.ExtendSlice(states)
-		var err error
-		offset, err = states[len(states)-1].DecodeAt(encoded, offset)
-		state.CheckStoredValue("reserved output", err)
-	}
-	return states
-}
-
-// registerOutputs replaces all the inputs of a complete reservation by outputs, or reports false and changes nothing.
-func (r *Rules) registerOutputs(reserved *reservation, outputs []receipt.State) bool {
-	for index := range outputs {
+// registerOutputs replaces all the inputs of a complete reservation by r.registered, or reports false and changes nothing.
+func (r *Rules) registerOutputs(reserved *reservation) bool {
+	for encoded, hasNewID := range r.registered.iterateStates {
 		// Only a hash collision between two orders of one signer gives a new ID that has an entry.
-		if output := &outputs[index]; output.Version == 0 && r.hasEntry(&output.ID) {
+		if hasNewID && r.hasEntry((*receipt.ID)(encoded)) {
 			return false
 		}
 	}
@@ -117,8 +114,8 @@ func (r *Rules) registerOutputs(reserved *reservation, outputs []receipt.State) 
 		}
 		r.releaseOutputs(input)
 	}
-	for index := range outputs {
-		r.registerState(&outputs[index])
+	for encoded := range r.registered.iterateStates {
+		r.registerEncodedState(encoded, reserved.destination)
 	}
 	reserved.inputs, reserved.isModified = reserved.inputs[:0], true
 	if reserved.destination == r.ID {
@@ -131,7 +128,7 @@ func (r *Rules) registerOutputs(reserved *reservation, outputs []receipt.State) 
 	}
 	r.EmitEvent(&message.Event{
 		Kind: message.EventRegistered, ID: reserved.orderID, Ledger: reserved.destination, Ledgers: reserved.issuers,
-		OutputsHash: receipt.HashRegisteredOutputs(outputs, r.ID),
+		OutputsHash: preimage.HashEncodedOutputs(r.registered.encoded),
 	})
 	if keepers := block.SelectKeepingIssuers(reserved.issuers, reserved.destination, reserved.mode); !keepers.IsEmpty() {
 		keepers.Remove(r.ID)
@@ -156,6 +153,10 @@ func (r *Rules) confirmFastOutputs(reserved *reservation, input *reservedInput) 
 
 // HandleForget deletes the kept settlements that their destination lists.
 func (r *Rules) HandleForget(forget *block.Message) {
+	for orderID := range slices.Chunk(forget.OrderIDs, state.OrderIDSize) {
+		r.settlements.Prefetch(orderID)
+	}
+	r.Store.FinishPrefetches()
 	for orderID := range slices.Chunk(forget.OrderIDs, state.OrderIDSize) {
 		if value, found := r.settlements.Get(orderID); found && label.LedgerID(value[0]) == forget.Author {
 			r.settlements.Delete(orderID)

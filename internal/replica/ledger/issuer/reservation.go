@@ -157,6 +157,11 @@ func (v *reservation) appendTo(buffer []byte) []byte {
 	return buffer
 }
 
+func peekIssuers(encoded []byte) (issuers label.Set) {
+	_, _ = issuers.DecodeAt(encoded, 2) // They follow the destination and the mode.
+	return issuers
+}
+
 func peekLastInputID(encoded []byte) []byte { return encoded[len(encoded)-state.IDSize:] }
 
 // decode aliases value, which is empty if the order has no reservation.

@@ -126,11 +126,11 @@ func (r *Rules) applyExport(s *step, reserved *reservation) bool {
 	if _, isTaken := reserved.searchInput(s.positions[0]); isTaken || len(reserved.inputs) == receipt.MaxInputs || r.lacksAwaitedKey(s) {
 		return false
 	}
-	if r.loadEntry(&input.ID, &r.entry) {
-		if r.entry.phase != entryResting || !bytes.Equal(r.entry.encoded, s.exported) {
+	if head, found := r.entries.Heads.Get(input.ID[:]); found {
+		if entryPhase(state.GetFlags(head)) != entryResting || !r.matchesEntry(head, s.exported) {
 			return false
 		}
-		r.setEntryPhase(&r.entry, entryExported)
+		r.entries.ReplaceFlags(input.ID[:], head, byte(entryExported))
 	} else {
 		hadDigest := r.maybeDeleteDigestOf(s.exported)
 		if !hadDigest && s.author != r.ID {

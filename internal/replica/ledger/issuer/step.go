@@ -158,12 +158,10 @@ func (r *Rules) completeExportStep(export *block.Message, source *transition.Ste
 		return
 	}
 	var err error
-	r.outputs, err = receipt.ApplyDecodedItem(r.outputs[:0], export.OrderID, &export.Order.Header, source.Position.Item, item, source.States)
+	r.outputs, err = receipt.ApplyItemForIssuer(r.outputs[:0], export.OrderID, &export.Order.Header, source.Position.Item, item, source.States, r.ID)
 	s.isDeclined, s.hasInvalidItem = s.isDeclined || err != nil, err != nil
 	for index := range r.outputs {
-		if r.outputs[index].Backing.Contains(r.ID) {
-			s.outputs = r.outputs[index].AppendTo(s.outputs)
-		}
+		s.outputs = r.outputs[index].AppendTo(s.outputs)
 	}
 }
 
