@@ -54,9 +54,9 @@ func (op *operation) setResult(s *session, result tracking.Result, cause error) 
 		progress := op.GetProgress()
 		op.cause = fmt.Errorf("%w: the issuers %v have registered order %v, and the issuers %v never will; if the former have just been retired, ask again",
 			ErrDishonestLedger, progress.Registered, op.ID, progress.Missing)
-		if op.hasFastMode { // The only fast order of several issuers is a split that keeps the owner. It needs no liar to end so.
-			op.cause = fmt.Errorf("%w: only the issuers %v have registered the split %v; no metal has changed its owner, so look in the holdings",
-				ErrLedgerRetired, progress.Registered, op.ID)
+		if op.hasFastMode && progress.IsDestinationRetired {
+			// The only fast order of several issuers separates their shares, and the retirement does the same to the remaining ones.
+			op.result, op.cause = tracking.Saved, nil
 		}
 	}
 }
@@ -199,6 +199,11 @@ func (op *operation) buildSavedOutcome() (Outcome, error) {
 	}
 	if err := op.checkRegistrations(&outcome); err != nil {
 		return Outcome{}, err
+	}
+	if !progress.Missing.IsEmpty() { // These issuers reclaim their shares of the split's input.
+		outcome.Receipts = slices.DeleteFunc(outcome.Receipts, func(output message.ReceiptView) bool {
+			return output.State.Backing.Issuers().IsSubsetOf(progress.Missing)
+		})
 	}
 	return outcome, nil
 }

@@ -249,6 +249,31 @@ func TestIssuerDecidesAfterTheRetirementOfTheDestination(t *testing.T) {
 	}
 }
 
+func TestSplitByIssuerIsSavedIfOneIssuerHasRegisteredItBeforeTheRetirement(t *testing.T) {
+	f := newSaleFixture(t, Options{})
+	merged := f.newView(receipt.ID{1}, 1, destinationLedger).State
+	merged.Backing = receipt.Backing{{Issuer: sourceLedger, Quantity: 2}, {Issuer: thirdLedger, Quantity: 2}}
+	divided, err := f.client.BuildSplit(merged, []uint64{1}, Options{Fast: true})
+	if err != nil || divided.HasFastMode() {
+		t.Fatalf("error is %v, expected a confirmed order for a split that divides a share", err)
+	}
+	request, err := f.client.BuildSplitByIssuer(merged, Options{})
+	requireNoError(t, err)
+	f.setRequest(t, request)
+	f.answerIssuer = func(r reply, watch *api.Watch) {
+		if r.Ledger == sourceLedger {
+			f.certifyRegistration(r, watch)
+		} else {
+			r.claimExpiry(true)
+		}
+	}
+	f.retireDestination()
+	outcome := f.requireSubmission(t, Saved, nil)
+	if !outcome.IsDestinationRetired || len(outcome.Receipts) != 1 || !slices.Equal(outcome.Receipts[0].State.Backing, merged.Backing[:1]) {
+		t.Errorf("outcome is %+v, expected only the stranded output of the issuer that has registered it", outcome)
+	}
+}
+
 func TestLookupByIDNeedsOnlyThePartOfTheOrderThatAnIssuerHas(t *testing.T) {
 	f := newSaleFixture(t, Options{})
 	states := []receipt.State{f.newView(receipt.ID{1}, 1, destinationLedger).State, f.newView(receipt.ID{2}, 1, destinationLedger).State}

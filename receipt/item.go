@@ -111,6 +111,19 @@ func (i *Item) keepsOwner() bool {
 	return i.Type == Split && !slices.ContainsFunc(i.Outputs, func(output Output) bool { return output.Owner != i.Inputs[0].Owner })
 }
 
+// keepsSharesWhole reports whether no issuer backs two outputs.
+func (i *Item) keepsSharesWhole() bool {
+	var seen label.Set
+	for index := range i.Outputs {
+		issuers := i.Outputs[index].Backing.Issuers()
+		if seen.Intersects(issuers) {
+			return false
+		}
+		seen = seen.Union(issuers)
+	}
+	return true
+}
+
 // NewTransfer returns the item that gives state to owner.
 func NewTransfer(state *State, owner PublicKey) Item {
 	return Item{Type: Transfer, Inputs: []Input{state.AsInput()}, Owner: owner}

@@ -251,13 +251,14 @@ func (o *Order) IsLocalSplit() bool {
 }
 
 // AllowsFastMode reports whether o has one owner, one source, one issuer and no Merge, so that it can only be
-// undone as a whole. A local split may have several issuers. The header must be complete.
+// undone as a whole. A local split may have several issuers if it divides no issuer's share, because a retirement
+// then leaves the owner the same receipts whichever issuers have registered it. The header must be complete.
 func (o *Order) AllowsFastMode() bool {
 	hasOneOwner := o.IsSingleTransfer() || !o.HasItemType(Merge) && len(o.AppendOwners(make([]PublicKey, 0, 1))) == 1
 	if !o.Header.NamesIssuers() {
 		return hasOneOwner // Stricter limits would make the honest statements of earlier releases evidence.
 	}
-	return hasOneOwner && o.Header.Issuers.Len() == 1 && o.Sources().Len() == 1 || o.IsLocalSplit()
+	return hasOneOwner && o.Header.Issuers.Len() == 1 && o.Sources().Len() == 1 || o.IsLocalSplit() && o.Items[0].keepsSharesWhole()
 }
 
 // Validate checks everything that needs no state, in a network of ledgerCount ledgers.

@@ -147,10 +147,7 @@ func (c *checker) checkLotOutcomes(order lotOrder) {
 		// Only the issuers can answer for a retired destination. An ID alone is unknown if no remaining ledger has had the order.
 		isLost := c.retired.Contains(recorded.Ledger) && (recorded.IsRedemption || recorded.listIssuers().IsSubsetOf(c.retired))
 		isUnknown := recorded.Kind == callStatus && strings.Contains(recorded.Error, "no remaining ledger") && (decided.Status != client.Saved || !isFinal)
-		// docs/known-issues.md lists this case.
-		isPartlySplit := recorded.IsFastMode && (recorded.Change == changeSplit || recorded.Change == changeSeparation) &&
-			strings.Contains(recorded.Error, "have registered the split")
-		if recorded.IsFinal && len(recorded.Inputs) > 0 && !isLost && !isUnknown && !isPartlySplit && !recorded.IsPruned {
+		if recorded.IsFinal && len(recorded.Inputs) > 0 && !isLost && !isUnknown && !recorded.IsPruned {
 			c.require(recorded.Status != client.Pending, ruleProgress, recorded,
 				"order %v is PENDING after the retirement, and was %v: %s", recorded.OrderID, decided.Status, recorded.Error)
 		}
