@@ -84,6 +84,14 @@ func (s *session) isReady() bool {
 	return true
 }
 
+// recordCommit lets a recent certified block stand in for a check of a ledger that has passed one. It needs no lock.
+func (s *session) recordCommit(blockTime time.Time) {
+	age, readyAt := time.Since(blockTime), s.readyAt.Load()
+	if committedAt := int64(time.Since(clockOrigin) - max(age, 0)); readyAt != 0 && committedAt > readyAt {
+		s.readyAt.CompareAndSwap(readyAt, committedAt)
+	}
+}
+
 // waitUntilReady updates s.readyAt. Concurrent calls share one check. It takes the lock.
 func (s *session) waitUntilReady(ctx context.Context) error {
 	results := s.readinessCheck.DoChan("", func() (any, error) {

@@ -77,14 +77,15 @@ func LoadConfig(profileDirectory string) (Config, error) {
 // Client talks to all ledgers of one network. It connects to a ledger on first use,
 // and to ten others, from which it learns of evidence and manifests.
 type Client struct {
-	keyring     *proof.Keyring
-	identity    atomic.Pointer[clientIdentity]
-	linger      time.Duration
-	maxInFlight int64
-	inFlight    atomic.Int64
-	limiter     *tracking.Limiter
-	faults      *faultMonitor
-	feedWatcher *following.Watcher
+	keyring        *proof.Keyring
+	identity       atomic.Pointer[clientIdentity]
+	linger         time.Duration
+	maxInFlight    int64
+	inFlight       atomic.Int64
+	outcomeLatency atomic.Int64 // tracking.Pacer.ClientLatency
+	limiter        *tracking.Limiter
+	faults         *faultMonitor
+	feedWatcher    *following.Watcher
 	// panelOrder is a permutation of all ledger numbers.
 	panelOrder []int
 	// monitorCount counts the calls of monitorLedgers.

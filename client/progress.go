@@ -44,30 +44,35 @@ func (d *stallDetector) addSample(receivedBytes uint64, upload uploadSample) (is
 	return d.idleTime >= stallTimeout
 }
 
-// progressConn counts the bytes that it reads.
+// progressConn counts the bytes that it transfers, and closes itself after stallTimeout without progress in either direction.
 type progressConn struct {
 	net.Conn
 	receivedBytes *atomic.Uint64
-	stopMonitor   context.CancelFunc
+	sampleUpload  func() uploadSample
+	hasWritten    atomic.Bool // since the last sample
+	isClosed      atomic.Bool
+	detector      stallDetector
 }
 
-// monitorProgress wraps connection, and closes it after stallTimeout without progress in either direction.
 func monitorProgress(connection net.Conn, receivedBytes *atomic.Uint64, sampleUpload func() uploadSample) net.Conn {
-	ctx, cancel := context.WithCancel(context.Background())
-	monitored := &progressConn{connection, receivedBytes, cancel}
-	go func() {
-		ticker := time.NewTicker(progressSampleInterval)
-		defer ticker.Stop()
-		for detector := new(stallDetector); !detector.addSample(receivedBytes.Load(), sampleUpload()); {
-			select {
-			case <-ctx.Done():
-				return
-			case <-ticker.C:
-			}
-		}
-		_ = monitored.Close() // It fails only if the connection is already closed.
-	}()
+	monitored := &progressConn{Conn: connection, receivedBytes: receivedBytes, sampleUpload: sampleUpload}
+	monitored.scheduleSample()
 	return monitored
+}
+
+// scheduleSample aligns the samples of all connections, so that they share one wake-up of the process.
+func (c *progressConn) scheduleSample() {
+	time.AfterFunc(progressSampleInterval-time.Since(clockOrigin)%progressSampleInterval, func() {
+		upload := c.detector.upload
+		if c.hasWritten.Swap(false) || upload.hasBacklog { // Otherwise it cannot have changed.
+			upload = c.sampleUpload()
+		}
+		if c.detector.addSample(c.receivedBytes.Load(), upload) {
+			_ = c.Close() // It fails only if the connection is already closed.
+		} else if !c.isClosed.Load() {
+			c.scheduleSample()
+		}
+	})
 }
 
 func (c *progressConn) Read(data []byte) (int, error) {
@@ -76,8 +81,14 @@ func (c *progressConn) Read(data []byte) (int, error) {
 	return byteCount, err
 }
 
+func (c *progressConn) Write(data []byte) (int, error) {
+	c.hasWritten.Store(true)
+	defer c.hasWritten.Store(true) // A blocked write fills the send queue later.
+	return c.Conn.Write(data)
+}
+
 func (c *progressConn) Close() error {
-	c.stopMonitor()
+	c.isClosed.Store(true)
 	return c.Conn.Close()
 }
 

@@ -97,6 +97,7 @@ func newSession(client *Client, ledger label.LedgerID) *session {
 		s.streams[index] = &stream{id: proof.ReplicaID{Ledger: ledger, Index: uint8(index)}, flushed: make(chan struct{}, 1), refreshedAt: s.createdAt}
 	}
 	s.machine = tracking.NewMachine(trackingHost{s}, ledger, client.linger, rand.Uint64())
+	s.machine.Pacer.ClientLatency = &client.outcomeLatency
 	return s
 }
 
@@ -207,10 +208,15 @@ func (s *session) flush() {
 
 // scheduleTick keeps the timeout checks running. An idle session has no timer.
 func (s *session) scheduleTick() {
-	if !s.tickScheduled {
-		s.tickScheduled, s.busySince = true, cmp.Or(s.busySince, s.now)
-		time.AfterFunc(s.alignDelay(s.machine.Pacer.GetTickInterval()), s.handleTick)
+	if s.tickScheduled {
+		return
 	}
+	s.tickScheduled, s.busySince = true, cmp.Or(s.busySince, s.now)
+	delay := tracking.MinScanInterval - s.now%tracking.MinScanInterval // All sessions share that wake-up.
+	if len(s.readBatches)+s.countQueuedReads()+len(s.queries) > 0 {
+		delay = s.alignDelay(s.machine.Pacer.GetTickInterval())
+	}
+	time.AfterFunc(delay, s.handleTick)
 }
 
 func (s *session) handleTick() {
@@ -223,7 +229,7 @@ func (s *session) handleTick() {
 	if s.fatalError != nil && !errors.Is(s.fatalError, ErrLedgerRetired) {
 		s.machine.FailOperations(s.fatalError)
 	}
-	if pacer := &s.machine.Pacer; s.now-s.scannedAt >= pacer.GetScanInterval() {
+	if pacer := &s.machine.Pacer; s.now-s.scannedAt >= pacer.GetScanInterval()-tracking.MinScanInterval/10 {
 		pacer.MaxRoundTrip, pacer.CallCount = s.client.findMaxRoundTrip(), s.client.inFlight.Load()
 		s.client.limiter.SetRoundTrip(pacer.MaxRoundTrip)
 		s.scannedAt, s.machine.IsLedgerDown = s.now, s.hasOutage()

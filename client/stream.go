@@ -95,6 +95,7 @@ func (s *session) runStream(ctx context.Context, replica *stream, target endpoin
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: connectTimeout}),
 		grpc.WithContextDialer(hostdial.Dial), grpc.WithDisableRetry(),
+		grpc.WithReadBufferSize(0), // TLS has its own buffer.
 		grpc.WithStaticStreamWindowSize(flowControlWindowBytes), grpc.WithStaticConnWindowSize(flowControlWindowBytes))
 	if err != nil {
 		return err

@@ -103,6 +103,7 @@ func (s *session) verifyHeader(encoded []byte) (*proof.CertifiedHeader, error) {
 	slot.Store(&certified)
 	if height := certified.Header.Height; height > s.certifiedHeight.Load() {
 		s.certifiedHeight.Store(height) // A race can only leave a lower certified height.
+		s.recordCommit(certified.Header.Time.Time())
 	}
 	return &certified, nil
 }

@@ -40,7 +40,7 @@ func (c *checker) checkCode(recorded *call) {
 	expected := outcomeCodes[recorded.Interface][client.Saved]
 	if recorded.hasOutcome() {
 		expected = outcomeCodes[recorded.Interface][recorded.Status]
-	} else if recorded.Interface == viaCLI && recorded.Kind != callFind &&
+	} else if recorded.Interface == viaCLI && recorded.Kind != callFind && recorded.Kind != callRead &&
 		(!recorded.Unavailable.IsEmpty() || slices.ContainsFunc(recorded.Balances, balance.hasDifference)) {
 		expected = 1
 	}

@@ -84,8 +84,8 @@ func TestPlantedBugs(t *testing.T) {
 		},
 		{
 			Name: "shed_order_is_sent", File: "../../client/submit.go",
-			Old:           "\t\treturn\n\t}\n\tsources, decider := request.getRoute()\n\tunchecked",
-			New:           "\t\top.done = func(Outcome, error) {}\n\t}\n\tsources, decider := request.getRoute()\n\tunchecked",
+			Old:           "\t\treturn\n\t}\n\top.Abbreviations",
+			New:           "\t\top.done = func(Outcome, error) {}\n\t}\n\top.Abbreviations",
 			TestArguments: selectPhase("-overload-rate=2000"), ExpectedOutput: "violation of overload",
 		},
 		{

@@ -1,6 +1,7 @@
 package tracking
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 )
@@ -13,11 +14,16 @@ const (
 	// lingerPerCall is how much linger each unfinished call of the client justifies.
 	lingerPerCall = 4 * time.Microsecond
 
+	// MinScanInterval is the least result of GetScanInterval.
+	MinScanInterval = 100 * time.Millisecond
+
 	minSilenceTimeout = 300 * time.Millisecond
 	// After each maxBroadcastDelay an entry goes to one more replica whatever the budget.
 	maxBroadcastDelay = 10 * time.Second
 	// An estimate without a new sample for estimateLifetime is forgotten.
 	estimateLifetime = 5 * time.Second
+	// A new sample has 1/estimateWeight of an estimate's weight.
+	estimateWeight = 8
 	// maxLatencySample keeps one outage from dominating an estimate.
 	maxLatencySample = 4 * time.Second
 
@@ -31,11 +37,13 @@ const (
 type latencyEstimate struct {
 	average   time.Duration
 	sampledAt time.Duration
+	// weight is the number of samples since the estimate was forgotten, up to estimateWeight.
+	weight time.Duration
 }
 
 func (e *latencyEstimate) addSample(startedAt, now time.Duration) {
-	e.average += (min(now-startedAt, maxLatencySample) - e.average) / 8
-	e.sampledAt = now
+	e.average += (min(now-startedAt, maxLatencySample) - e.average) / estimateWeight
+	e.sampledAt, e.weight = now, min(e.weight+1, estimateWeight)
 }
 
 // Pacer decides how often a session sends, and when it repeats an entry. A lying
@@ -49,6 +57,8 @@ type Pacer struct {
 	// The client's longest round trip to any ledger, and its unfinished calls, at the last scan.
 	MaxRoundTrip time.Duration
 	CallCount    int64
+	// ClientLatency, unless nil, is shared by the Pacers of a client. It is the moving average of the outcomes at ledgers that it rarely uses.
+	ClientLatency *atomic.Int64
 }
 
 func clampDuration(value, lowest, highest time.Duration) time.Duration {
@@ -59,7 +69,7 @@ func clampDuration(value, lowest, highest time.Duration) time.Duration {
 func (p *Pacer) ExpireEstimates(now time.Duration) {
 	for _, estimate := range [...]*latencyEstimate{&p.read, &p.acceptance, &p.outcome} {
 		if now-estimate.sampledAt > estimateLifetime {
-			estimate.average = 0
+			estimate.average, estimate.weight = 0, 0
 		}
 	}
 }
@@ -93,6 +103,15 @@ func (p *Pacer) AddRoundTripSample(latency time.Duration) {
 	}
 }
 
+func (p *Pacer) addOutcomeSample(startedAt, now time.Duration) {
+	if p.outcome.weight < estimateWeight && p.ClientLatency != nil {
+		latency := int64(min(now-startedAt, maxLatencySample))
+		average := cmp.Or(p.ClientLatency.Load(), latency)
+		p.ClientLatency.Store(average + (latency-average)/estimateWeight) // A race only loses a sample.
+	}
+	p.outcome.addSample(startedAt, now)
+}
+
 // AddReadSample records the latency of a quorum read.
 func (p *Pacer) AddReadSample(startedAt, now time.Duration) {
 	p.addDirectSample(&p.read, startedAt, now)
@@ -109,7 +128,7 @@ func (p *Pacer) GetTickInterval() time.Duration {
 // GetScanInterval returns the time between two checks of the trackers, so that
 // each is visited about twice in its life.
 func (p *Pacer) GetScanInterval() time.Duration {
-	return clampDuration(p.outcome.average, 100*time.Millisecond, 500*time.Millisecond)
+	return clampDuration(p.outcome.average, MinScanInterval, 500*time.Millisecond)
 }
 
 // GetSpareReadDelay returns how long a read waits before it asks the fourth replica.
@@ -128,6 +147,9 @@ func (p *Pacer) getSilenceTimeout(isWatch bool) time.Duration {
 	latency := p.acceptance.average
 	if isWatch {
 		latency = p.outcome.average
+		if p.outcome.weight < estimateWeight && p.ClientLatency != nil { // A rare watch would otherwise time out, and go to all replicas.
+			latency = max(latency, time.Duration(p.ClientLatency.Load()))
+		}
 	}
 	return clampDuration(3*latency, minSilenceTimeout, 2*time.Second)
 }

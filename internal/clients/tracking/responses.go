@@ -32,7 +32,7 @@ func (m *Machine) Prefetch(tag uint64) {
 func (m *Machine) recordAnswerTime(t *tracker, replica uint8) {
 	m.replicas[replica].decidedAt = m.now
 	if t.needsEvent() {
-		m.Pacer.outcome.addSample(t.startedAt, m.now)
+		m.Pacer.addOutcomeSample(t.startedAt, m.now)
 	}
 	if t.isBroadcast && t.isWatch {
 		watcher := m.getAssignedWatcher(t)

@@ -47,6 +47,8 @@ func (s *server) newGRPCServer() *grpc.Server {
 		grpc.UnknownServiceHandler(refuseOtherRelease),
 		grpc.ForceServerCodec(service.Codec{}),
 		grpc.MaxRecvMsgSize(api.MaxRequestBatchBytes),
+		// TLS has its own buffer.
+		grpc.ReadBufferSize(0),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.MaxHeaderListSize(maxMetadataBytes),
 		grpc.StaticStreamWindowSize(flowControlWindowBytes),
