@@ -27,8 +27,8 @@ type Store interface {
 	FindHeightsSince(indexKey uint64, minTime int64) ([]uint64, error)
 	// FindHeightsFrom returns the first limit results of FindHeights from fromHeight on.
 	FindHeightsFrom(indexKey, fromHeight uint64, limit int) ([]uint64, error)
-	// FindHeightsOfKeys returns the ascending union of FindHeights for indexKeys.
-	FindHeightsOfKeys(indexKeys []uint64) ([]uint64, error)
+	// FindHeightsOfKeys returns the ascending union of FindHeightsSince for indexKeys.
+	FindHeightsOfKeys(indexKeys []uint64, minTime int64) ([]uint64, error)
 	// PrefetchBlocks is a hint that heights will be read in that order.
 	PrefetchBlocks(heights []uint64)
 	// BoundHeightByTime returns the height of a block before time, or 0, and that of a block from time on, or the maximum.

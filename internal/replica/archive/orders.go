@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/common/transition"
@@ -109,37 +110,51 @@ func rankDecision(event []byte, id receipt.OrderID) int {
 
 // FindSettlementHeights returns the height that settled each of orders, or 0.
 func FindSettlementHeights(store Store, orders []receipt.OrderID) ([]uint64, error) {
+	settlements := map[receipt.OrderID]uint64{}
+	err := visitOrderBlocks(store, orders, func(id receipt.OrderID) bool { return settlements[id] > 0 }, func(height uint64) error {
+		events, err := ReadEventList(store, height)
+		if err != nil {
+			return err
+		}
+		for _, event := range events.List {
+			if kind, id, _ := wire.PeekOutcome(event); kind == message.EventSettled {
+				settlements[id] = height
+			}
+		}
+		return nil
+	})
 	results := make([]uint64, len(orders))
 	for index, order := range orders {
-		heights, err := findOrderHeights(store, order)
-		if err != nil {
-			return nil, err
+		results[index] = settlements[order]
+	}
+	return results, err
+}
+
+// visitOrderBlocks reads the blocks of ids in ascending order, until isFound holds for all. It searches
+// for them at once, since a search can wait for object storage. One that fails matters only if an ID is not found.
+func visitOrderBlocks(store Store, ids []receipt.OrderID, isFound func(receipt.OrderID) bool, readBlock func(height uint64) error) error {
+	keys, minTime := make([]uint64, len(ids)), receipt.Never
+	for index, id := range ids {
+		keys[index], minTime = indexkey.ForOrder(id), min(minTime, getEarliestDecisionTime(id))
+	}
+	heights, searchErr := store.FindHeightsOfKeys(keys, int64(minTime))
+	missing := slices.Clone(ids)
+	for index, height := range heights {
+		store.PrefetchBlocks(heights[index:])
+		if err := readBlock(height); err != nil {
+			return err
 		}
-		for _, height := range heights {
-			_, encoded, err := store.ReadCommit(height)
-			if err != nil {
-				return nil, err
-			}
-			events, err := blockdata.SplitEvents(encoded)
-			if err != nil {
-				return nil, err
-			}
-			for _, event := range events {
-				if kind, id, _ := wire.PeekOutcome(event); kind == message.EventSettled && id == order {
-					results[index] = height
-				}
-			}
+		missing = slices.DeleteFunc(missing, isFound)
+		if len(missing) == 0 {
+			return nil
 		}
 	}
-	return results, nil
+	return searchErr
 }
 
 // FindRequest returns the encoded request id, or nil if the archive lacks it.
 func FindRequest(store Store, network receipt.NetworkID, id receipt.OrderID) ([]byte, error) {
-	heights, err := findOrderHeights(store, id)
-	if err != nil {
-		return nil, err
-	}
+	heights, searchErr := findOrderHeights(store, id)
 	var unsigned []byte
 	for _, height := range heights {
 		encoded, isSigned, err := findRequestInBlock(store, height, network, id)
@@ -149,6 +164,9 @@ func FindRequest(store Store, network receipt.NetworkID, id receipt.OrderID) ([]
 		if len(encoded) > len(unsigned) { // A later block may have the whole order, or the client's request with the signatures.
 			unsigned = encoded
 		}
+	}
+	if searchErr != nil {
+		return nil, searchErr
 	}
 	return unsigned, nil
 }

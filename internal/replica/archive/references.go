@@ -14,25 +14,11 @@ func FindReferences(store Store, network receipt.NetworkID, ids []receipt.OrderI
 	for _, id := range ids {
 		search.hasDeadline[id.Deadline()] = true
 	}
-	isRead := map[uint64]bool{}
-	for _, id := range ids {
-		heights, err := findOrderHeights(store, id)
-		if err != nil {
-			return nil, err
-		}
-		for _, height := range heights {
-			_, isFound := search.references[id]
-			if isFound || isRead[height] {
-				continue
-			}
-			isRead[height] = true
-			err = search.readBlock(store, height)
-			if err != nil {
-				return nil, err
-			}
-		}
+	isFound := func(id receipt.OrderID) bool {
+		_, isFound := search.references[id]
+		return isFound
 	}
-	return search.references, nil
+	return search.references, visitOrderBlocks(store, ids, isFound, func(height uint64) error { return search.readBlock(store, height) })
 }
 
 type referenceSearch struct {

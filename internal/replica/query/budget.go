@@ -127,7 +127,7 @@ func (m *meter) FindHeightsFrom(indexKey, fromHeight uint64, limit int) ([]uint6
 	return m.Store.FindHeightsFrom(indexKey, fromHeight, limit)
 }
 
-func (m *meter) FindHeightsOfKeys(indexKeys []uint64) ([]uint64, error) {
+func (m *meter) FindHeightsOfKeys(indexKeys []uint64, minTime int64) ([]uint64, error) {
 	m.addWork(len(indexKeys), indexLookupCost)
-	return m.Store.FindHeightsOfKeys(indexKeys)
+	return m.Store.FindHeightsOfKeys(indexKeys, minTime)
 }

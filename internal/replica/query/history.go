@@ -56,7 +56,7 @@ func findReceiptHeights(store archive.Store, ids []receipt.ID, otherKeys []uint6
 	for _, id := range ids {
 		keys, isSelected[id] = append(keys, indexkey.ForReceipt(id)), true
 	}
-	heights, err = store.FindHeightsOfKeys(keys)
+	heights, err = store.FindHeightsOfKeys(keys, 0)
 	return heights, isSelected, err
 }
 

@@ -17,7 +17,7 @@ type storeWithGap struct{ archive.Store }
 
 func (storeWithGap) FirstHeight() (uint64, int64) { return 8, 0 }
 
-func (storeWithGap) FindHeightsOfKeys([]uint64) ([]uint64, error) { return []uint64{2, 9}, nil }
+func (storeWithGap) FindHeightsOfKeys([]uint64, int64) ([]uint64, error) { return []uint64{2, 9}, nil }
 
 func (storeWithGap) BoundHeightByTime(int64) (uint64, uint64, error) { return 0, math.MaxUint64, nil }
 

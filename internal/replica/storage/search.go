@@ -51,13 +51,13 @@ func (s *Store) FindHeightsFrom(indexKey, fromHeight uint64, limit int) ([]uint6
 	return s.searchIndex(query)
 }
 
-// FindHeightsOfKeys returns the union of FindHeights for indexKeys. It waits for object storage only once.
-func (s *Store) FindHeightsOfKeys(indexKeys []uint64) ([]uint64, error) {
+// FindHeightsOfKeys returns the union of FindHeightsSince for indexKeys. It waits for object storage only once.
+func (s *Store) FindHeightsOfKeys(indexKeys []uint64, minTime int64) ([]uint64, error) {
 	hashes := make([]uint64, len(indexKeys))
 	for index, key := range indexKeys {
 		hashes[index] = postings.HashKey(key)
 	}
-	return s.searchHashes(newIndexQuery(0), hashes)
+	return s.searchHashes(indexQuery{minTime: minTime, limit: math.MaxInt}, hashes)
 }
 
 func (s *Store) searchIndex(query indexQuery) ([]uint64, error) {

@@ -123,9 +123,9 @@ func (s *Store) FindHeightsFrom(indexKey, fromHeight uint64, limit int) ([]uint6
 }
 
 // FindHeightsOfKeys implements archive.Store.
-func (s *Store) FindHeightsOfKeys(indexKeys []uint64) (heights []uint64, _ error) {
+func (s *Store) FindHeightsOfKeys(indexKeys []uint64, minTime int64) (heights []uint64, _ error) {
 	for _, key := range indexKeys {
-		found, err := s.FindHeights(key)
+		found, err := s.FindHeightsSince(key, minTime)
 		if err != nil {
 			return nil, err
 		}

@@ -100,6 +100,7 @@ func (n *bucketNetwork) growUntil(description string, isDone func() bool) {
 	warrants := n.buildIssue(0, 800).Warrants
 	waitUntilWithTimeout(n.t, 4*waitTimeout, func() error {
 		for range 8 {
+			warrants[0].Number = rand.Text() // An issuance without a new number is refused.
 			_, err := n.getDriver().SubmitAsOperator(newContext(n.t), n.sdk.BuildIssue(0, warrants, client.Options{Lifetime: waitTimeout, Reference: rand.Text()}))
 			requireNoError(n.t, err)
 		}
