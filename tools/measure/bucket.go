@@ -170,11 +170,6 @@ func (t lookupTarget) exportTradeProof(ctx context.Context, sdk *client.Client) 
 	return err
 }
 
-func (t lookupTarget) exportReceiptProof(ctx context.Context, sdk *client.Client) error {
-	_, err := sdk.ExportProof(ctx, busiestLedger, t.order.InputStates[0].ID)
-	return err
-}
-
 // runColdLookups times the lookups of the network's oldest order, each after emptyCaches.
 func runColdLookups(ctx context.Context, n *network, _ parameters, result *summary) error {
 	result.Lookups, result.Bucket = n.newLookupFigures(ctx), n.newBucketFigures()
@@ -190,7 +185,7 @@ func runColdLookups(ctx context.Context, n *network, _ parameters, result *summa
 	}
 	for name, lookUp := range map[string]func(context.Context, *client.Client) error{
 		"order_status": n.firstOrder.readOrderStatus, "history": n.firstOrder.readHistory,
-		"trade_proof": n.firstOrder.exportTradeProof, "receipt_proof": n.firstOrder.exportReceiptProof, "block_by_time": findBlockByTime,
+		"trade_proof": n.firstOrder.exportTradeProof, "block_by_time": findBlockByTime,
 	} {
 		var maxCounts, totalCounts []int
 		err := result.Lookups.addMedian(name, coldLookupRepeatCount, func() (time.Duration, error) {
