@@ -24,23 +24,17 @@ func NewKeyState(key string, records []Record) KeyState {
 	return KeyState{key, getLastOrderID(records)}
 }
 
-// keyLock is held until a write of one of its keys is synced, because Pebble shows it to readers earlier.
-type keyLock struct {
-	sync.Mutex
-	// unboundKey is the key of the last command if that found no binding. It saves the second search of a new key.
-	unboundKey []byte
+// getKeyLock returns the one lock of all encoded keys that differ from key only in leading zeros.
+func (d *database) getKeyLock(key []byte) *sync.Mutex {
+	return &d.keyLocks[xxhash.Sum64(bytes.TrimLeft(key[1:], "0"))%keyLockCount]
 }
 
-// lockKey takes the one lock of all encoded keys that differ from key only in leading zeros.
-func (d *database) lockKey(key []byte) *keyLock {
-	lock := &d.keyLocks[xxhash.Sum64(bytes.TrimLeft(key[1:], "0"))%keyLockCount]
-	lock.Lock()
-	return lock
+// getOrderLock returns a lock that may be taken after that of a key, but not before it.
+func (d *database) getOrderLock(id receipt.OrderID) *sync.Mutex {
+	return &d.orderLocks[xxhash.Sum64(id[:])%keyLockCount]
 }
 
-// lockOrder may be called after lockKey, but not before it.
-func (d *database) lockOrder(id receipt.OrderID) *sync.Mutex {
-	lock := &d.orderLocks[xxhash.Sum64(id[:])%keyLockCount]
+func acquireLock(lock *sync.Mutex) *sync.Mutex {
 	lock.Lock()
 	return lock
 }
@@ -57,17 +51,10 @@ func (d *database) findByKeys(keys []string) (all []Record, _ error) {
 	return all, nil
 }
 
-func (d *database) executeKeyCommand(command *Command) (current []Record, err error) {
+func (d *database) executeKeyCommand(command *Command) ([]Record, error) {
 	key := encodeIdempotencyKey(command.Key)
-	lock := d.lockKey(key)
-	defer lock.Unlock()
-	if !bytes.Equal(key, lock.unboundKey) {
-		current, err = d.readBindings(key)
-	}
-	lock.unboundKey = nil
-	if err == nil && len(current) == 0 && command.Kind == commandFindByKey {
-		lock.unboundKey = key
-	}
+	defer acquireLock(d.getKeyLock(key)).Unlock()
+	current, err := d.readBindings(key)
 	if err != nil || command.Kind == commandFindByKey || getLastOrderID(current) != command.OrderID {
 		return current, err
 	}
@@ -77,17 +64,21 @@ func (d *database) executeKeyCommand(command *Command) (current []Record, err er
 			return current, err
 		}
 	}
-	defer d.lockOrder(command.Record.OrderID).Unlock()
+	defer acquireLock(d.getOrderLock(command.Record.OrderID)).Unlock()
 	duplicate, err := d.readOrder(command.Record.OrderID)
 	if err != nil || duplicate.Exists() {
 		return current, err
 	}
 	current = append(current, command.Record)
-	bindings := entry{key: key}
-	for _, record := range current {
-		bindings.value = append(append(bindings.value, record.OrderID[:]...), record.Fingerprint[:]...)
+	return current, d.committer.commitEntries(d.db, d.prepareEntries([]entry{{key, encodeBindings(current...)}}, &command.Record))
+}
+
+func encodeBindings(records ...Record) []byte {
+	encoded := make([]byte, 0, len(records)*bindingBytes)
+	for _, record := range records {
+		encoded = append(append(encoded, record.OrderID[:]...), record.Fingerprint[:]...)
 	}
-	return current, d.writeRecord(&command.Record, bindings)
+	return encoded
 }
 
 func getLastOrderID(records []Record) receipt.OrderID {
@@ -142,7 +133,7 @@ func removeBindingsBefore(bindings []byte, cutoff receipt.Timestamp) (kept []byt
 
 // pruneKey reads the bindings under their lock, because a running gateway may add one.
 func (d *database) pruneKey(key []byte, cutoff receipt.Timestamp) error {
-	defer d.lockKey(key).Unlock()
+	defer acquireLock(d.getKeyLock(key)).Unlock()
 	bindings, err := readValue(d.db, key)
 	if err != nil {
 		return err

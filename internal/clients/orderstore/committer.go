@@ -20,8 +20,10 @@ type entry struct{ key, value []byte }
 // writeGroup holds the entries that arrive during one sync. Each caller adds to one group at a time, which bounds it.
 type writeGroup struct {
 	entries []entry
-	done    chan struct{}
-	err     error
+	// locks are released once the commit has ended.
+	locks []sync.Locker
+	done  chan struct{}
+	err   error
 }
 
 // committer writes each group as one sorted batch. Pebble shares syncs by itself,
@@ -29,7 +31,7 @@ type writeGroup struct {
 type committer struct {
 	mutex     sync.Mutex
 	nextGroup *writeGroup
-	// committing is held by the first caller of a group.
+	// committing is held while a group is committed.
 	committing sync.Mutex
 	marker     vfs.File
 	lastNumber uint64
@@ -52,29 +54,39 @@ func (c *committer) checkProgress() error {
 
 // commitEntries writes entries atomically, and returns once they are synced.
 func (c *committer) commitEntries(db *pebble.DB, entries []entry) error {
-	c.mutex.Lock()
-	isFirst := c.nextGroup == nil
-	if isFirst {
-		c.nextGroup = &writeGroup{done: make(chan struct{})}
-	}
-	group := c.nextGroup
-	group.entries = append(group.entries, entries...)
-	c.mutex.Unlock()
-	if isFirst {
-		group.err = c.commitNextGroup(db)
-		close(group.done)
-	}
+	group := c.addEntries(db, entries)
 	<-group.done
 	return group.err
 }
 
-func (c *committer) commitNextGroup(db *pebble.DB) error {
-	c.committing.Lock()
-	defer c.committing.Unlock()
+// addEntries starts an atomic write of entries, and takes over locks. It does not block.
+func (c *committer) addEntries(db *pebble.DB, entries []entry, locks ...sync.Locker) *writeGroup {
 	c.mutex.Lock()
-	entries := c.nextGroup.entries
+	defer c.mutex.Unlock()
+	if c.nextGroup == nil {
+		c.nextGroup = &writeGroup{done: make(chan struct{})}
+		go c.commitNextGroup(db)
+	}
+	group := c.nextGroup
+	group.entries, group.locks = append(group.entries, entries...), append(group.locks, locks...)
+	return group
+}
+
+func (c *committer) commitNextGroup(db *pebble.DB) {
+	c.committing.Lock()
+	c.mutex.Lock()
+	group := c.nextGroup
 	c.nextGroup = nil
 	c.mutex.Unlock()
+	group.err = c.commitBatch(db, group.entries)
+	c.committing.Unlock()
+	for _, lock := range group.locks {
+		lock.Unlock()
+	}
+	close(group.done)
+}
+
+func (c *committer) commitBatch(db *pebble.DB, entries []entry) error {
 	if err := c.checkProgress(); err != nil {
 		return err
 	}

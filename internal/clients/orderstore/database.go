@@ -92,10 +92,10 @@ type database struct {
 	frozen          []generation
 	filter          *keyFilter
 
-	isClosed   atomic.Bool
-	closing    chan struct{}
-	keyLocks   [keyLockCount]keyLock
-	orderLocks [keyLockCount]sync.Mutex
+	isClosed atomic.Bool
+	closing  chan struct{}
+	// A lock is held until a write under it is synced, because Pebble shows that to readers earlier.
+	keyLocks, orderLocks [keyLockCount]sync.Mutex
 }
 
 // openDatabase may block for as long as background writes fail, as on a full disk. It passes their errors to reportError.
@@ -192,14 +192,14 @@ func (d *database) executeInGenerations(ctx context.Context, command *Command) (
 }
 
 func (d *database) executeSaveCommand(command *Command) error {
-	defer d.lockOrder(command.Record.OrderID).Unlock()
+	defer acquireLock(d.getOrderLock(command.Record.OrderID)).Unlock()
 	if command.Kind == commandSaveFirstOutcome {
 		current, err := d.readOrder(command.Record.OrderID)
 		if err != nil || current.Outcome != nil {
 			return err
 		}
 	}
-	return d.writeRecord(&command.Record)
+	return d.committer.commitEntries(d.db, d.prepareEntries(nil, &command.Record))
 }
 
 func encodeOrderKey(id receipt.OrderID, suffix byte) []byte {
@@ -233,8 +233,8 @@ func (d *database) readOrder(id receipt.OrderID) (Record, error) {
 	return Record{OrderID: id, Request: request, Outcome: outcome}, err
 }
 
-// writeRecord atomically writes entries, and those of Request, Outcome and MatchesAllPaddings that record has.
-func (d *database) writeRecord(record *Record, entries ...entry) error {
+// prepareEntries appends those of Request, Outcome and MatchesAllPaddings that record has, and adds all entries to the filter.
+func (d *database) prepareEntries(entries []entry, record *Record) []entry {
 	if record.Request != nil {
 		entries = append(entries, entry{encodeOrderKey(record.OrderID, suffixRequest), record.Request})
 	}
@@ -247,7 +247,7 @@ func (d *database) writeRecord(record *Record, entries ...entry) error {
 	for _, written := range entries {
 		d.filter.addKey(written.key)
 	}
-	return d.committer.commitEntries(d.db, entries)
+	return entries
 }
 
 // deleteBefore deletes the keys first, so that an interruption leaves no key without its request.

@@ -150,13 +150,3 @@ func (d *database) scanKeys(start []byte, visit func(key []byte)) (next []byte, 
 	}
 	return next, nil
 }
-
-// excludesKeys reports that none of keys is bound. It does not block.
-func (d *database) excludesKeys(keys []string) bool {
-	if !d.usage.TryRLock() {
-		return false
-	}
-	defer d.usage.RUnlock()
-	return !d.isClosed.Load() && d.committer.checkProgress() == nil &&
-		!slices.ContainsFunc(keys, func(key string) bool { return !d.filter.excludesKey(encodeIdempotencyKey(key)) })
-}

@@ -97,16 +97,6 @@ func (s *Store) FindByKeys(ctx context.Context, keys []string) ([][]Record, erro
 	return found, err
 }
 
-// excludesKeys is database.excludesKeys if this process has the database open. It spares a lookup its goroutine.
-func (s *Store) excludesKeys(keys ...string) bool {
-	attempt := s.getAttempt()
-	if attempt == nil || !attempt.isDone() {
-		return false
-	}
-	local, isLocal := attempt.backend.(*server)
-	return isLocal && local.excludesKeys(keys)
-}
-
 // FindByOrder returns the record of id, without Fingerprint and MatchesAllPaddings.
 func (s *Store) FindByOrder(ctx context.Context, id receipt.OrderID) (Record, error) {
 	records, err := s.executeCommand(ctx, &Command{Kind: commandFindByOrder, OrderID: id})
@@ -120,7 +110,7 @@ func (s *Store) FindByOrder(ctx context.Context, id receipt.OrderID) (Record, er
 // that of expected, or if the store already has the order of record, so two keys never share an order.
 // It also adds nothing if one of paddings is outdated. Their keys must differ from key only in leading zeros.
 func (s *Store) BindKey(ctx context.Context, key string, expected []Record, record Record, paddings ...KeyState) ([]Record, error) {
-	return s.executeCommand(ctx, &Command{Kind: commandBindKey, Key: key, OrderID: getLastOrderID(expected), Record: record, Paddings: paddings})
+	return s.executeWrite(ctx, &Command{Kind: commandBindKey, Key: key, OrderID: getLastOrderID(expected), Record: record, Paddings: paddings})
 }
 
 // SaveFirstOutcome stores outcome unless the request id has one.
@@ -131,7 +121,7 @@ func (s *Store) SaveFirstOutcome(ctx context.Context, id receipt.OrderID, outcom
 
 // SaveOrder stores those of record's Request and Outcome that are not nil.
 func (s *Store) SaveOrder(ctx context.Context, record Record) error {
-	_, err := s.executeCommand(ctx, &Command{Kind: commandSaveOrder, Record: record})
+	_, err := s.executeWrite(ctx, &Command{Kind: commandSaveOrder, Record: record})
 	return err
 }
 
