@@ -23,6 +23,7 @@ type keyCache struct {
 	names                                   nameCache
 	accounts                                sync.Map // receipt.PublicKey to identity.NamedAccount
 	hasLoadedKeys                           atomic.Bool
+	signingQueue                            signingQueue
 	keyLoader, contactLoader, accountLoader directoryLoader
 }
 
@@ -81,7 +82,7 @@ func (c *keyCache) listAccountsOfThreshold1(profile identity.Profile) (keys []re
 }
 
 func (c *keyCache) addSigner(key ed25519.PrivateKey) {
-	c.signers.LoadOrStore(identity.GetPublicKey(key), sync.OnceValue(func() client.Signer { return client.NewSigner(key) }))
+	c.signers.LoadOrStore(identity.GetPublicKey(key), sync.OnceValue(func() client.Signer { return queuedSigner{client.NewSigner(key), &c.signingQueue} }))
 }
 
 func (c *keyCache) loadKeys(profile identity.Profile) error {
