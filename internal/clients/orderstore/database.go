@@ -39,10 +39,11 @@ const (
 )
 
 const (
-	maxCacheBytes    = 512 << 20
-	maxMemTableBytes = 64 << 20
+	maxCacheBytes = 512 << 20
+	// maxMemTableBytes bounds the log that a start replays. baseLevelMemTables of them are compacted together.
+	maxMemTableBytes, baseLevelMemTables = 16 << 20, 16
 	// With little memory, the cache and each memtable get these fractions of it.
-	cacheMemoryDivisor, memTableMemoryDivisor = 16, 64
+	cacheMemoryDivisor, memTableMemoryDivisor = 16, 128
 	fileBytes                                 = 64 << 20
 	// frozenCacheDivisor gives a frozen generation this fraction of the cache's size.
 	frozenCacheDivisor = 8
@@ -120,7 +121,8 @@ func newOptions(fileSystem vfs.FS, monitor *monitor) *pebble.Options {
 	options := &pebble.Options{
 		FS: retryDelayFS{fileSystem, monitor}, Logger: monitor.logger, Merger: commitSummaryMerger,
 		FormatMajorVersion: pebble.FormatTableFormatV6, // It adds a checksum to the footer of a table.
-		CacheSize:          min(memoryBytes/cacheMemoryDivisor, maxCacheBytes), MemTableSize: uint64(memTableBytes), MemTableStopWritesThreshold: 4, LBaseMaxBytes: 4 * memTableBytes,
+		CacheSize:          min(memoryBytes/cacheMemoryDivisor, maxCacheBytes), MemTableSize: uint64(memTableBytes), MemTableStopWritesThreshold: 8,
+		LBaseMaxBytes: baseLevelMemTables * memTableBytes, L0CompactionThreshold: baseLevelMemTables,
 		L0StopWritesThreshold:      maxLevel0Depth,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 3 },
 		WALMinSyncInterval:         func() time.Duration { return minSyncInterval },
