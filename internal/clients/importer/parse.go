@@ -12,7 +12,6 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/tevora-clearing/tessera/internal/clients/spreadsheet"
-	"github.com/tevora-clearing/tessera/internal/common/identifier"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -108,26 +107,15 @@ func Parse(input io.Reader, options Options) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := parser{options: options, owners: map[string]receipt.PublicKey{}, rowsByWarrant: map[string]int{}}
+	p := parser{options: options, owners: map[string]receipt.PublicKey{}}
 	schema := spreadsheet.Schema{Required: columnNames[:], ErrEncoding: errEncoding, IsTruncatable: options.isTruncatable, IsDataRow: isDataRow}
 	p.table, err = spreadsheet.FindTable(norm.NFC.String(text), &schema)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidFile, err)
 	}
-	p.inferNumberConvention()
-	var reported []error
-	errorCount := 0
-	for current, err := range p.table.IterateRows {
-		if err == nil {
-			err = p.addRow(current)
-		}
-		if err != nil {
-			errorCount++
-			if errorCount <= maxReportedErrors {
-				reported = append(reported, fmt.Errorf("  row %d, %w", current.Number, err))
-			}
-		}
-	}
+	rowCount := p.inferNumberConvention()
+	p.file.Warrants, p.rowsByWarrant = make([]message.Warrant, 0, rowCount), make(map[string]int, rowCount)
+	reported, errorCount := p.addRows()
 	if errorCount > maxReportedErrors {
 		reported = append(reported, fmt.Errorf("  and %d more invalid rows", errorCount-maxReportedErrors))
 	}
@@ -140,111 +128,14 @@ func Parse(input io.Reader, options Options) (*File, error) {
 	return &p.file, nil
 }
 
-func (p *parser) inferNumberConvention() {
+// inferNumberConvention returns the number of well-formed rows.
+func (p *parser) inferNumberConvention() (rowCount int) {
 	p.convention = spreadsheet.NewNumberConvention(p.options.DecimalMark, "--decimal ")
 	for current, err := range p.table.IterateRows {
 		if err == nil {
 			p.convention.ObserveNumber(current.Cells[p.table.RequiredIndexes[columnQuantity]], current.Number)
+			rowCount++
 		}
 	}
-}
-
-func (p *parser) addRow(current spreadsheet.Row) (err error) {
-	warrant := message.Warrant{IsIndivisible: p.options.Indivisible}
-	for index, cell := range current.Cells {
-		switch {
-		case len(cell) > message.MaxAttributeBytes:
-			return p.table.WrapCellError(index, fmt.Errorf("the cell has %d bytes, limit is %d", len(cell), message.MaxAttributeBytes))
-		case cell == "" || slices.Contains(p.table.RequiredIndexes, index):
-		default:
-			warrant.Attributes = append(warrant.Attributes, message.Attribute{Name: p.table.Names[index], Value: cell})
-		}
-	}
-	slices.SortFunc(warrant.Attributes, func(a, b message.Attribute) int { return strings.Compare(a.Name, b.Name) })
-	var values [columnCount]string
-	for column, index := range p.table.RequiredIndexes {
-		values[column] = current.Cells[index]
-		if identifier.Clean(values[column]) == "" {
-			return p.table.WrapCellError(index, errors.New("the cell is empty"))
-		}
-		if err := spreadsheet.CheckMissingValue(values[column]); err != nil && column != columnOwner {
-			return p.table.WrapCellError(index, err)
-		}
-	}
-	wrapError := func(column int, err error) error { return p.table.WrapCellError(p.table.RequiredIndexes[column], err) }
-	warrant.Number = values[columnWarrant]
-	if err := p.registerNumber(warrant.Number, current.Number); err != nil {
-		return wrapError(columnWarrant, err)
-	}
-	warrant.Kind, err = buildKind(values[columnCommodity], values[columnGrade])
-	if err != nil {
-		return wrapError(columnCommodity, err)
-	}
-	warrant.Quantity, err = p.parseQuantity(values[columnQuantity], values[columnUnit])
-	if err != nil {
-		if _, _, err := receipt.ConvertQuantity("1", values[columnUnit]); err != nil {
-			return wrapError(columnUnit, err)
-		}
-		return wrapError(columnQuantity, err)
-	}
-	warrant.Owner, err = p.resolveOwner(values[columnOwner])
-	if err != nil {
-		return wrapError(columnOwner, err)
-	}
-	if err := warrant.Validate(); err != nil {
-		return err
-	}
-	p.file.Warrants = append(p.file.Warrants, warrant)
-	return nil
-}
-
-func (p *parser) registerNumber(number string, rowNumber int) error {
-	if err := message.CheckNewWarrantNumber(number); err != nil {
-		return err
-	}
-	if err := p.table.CheckIdentifier("warrant", number, p.options.LiteralNumbers, "--literal-numbers"); err != nil {
-		return err
-	}
-	normalized := message.ComputeWarrantSkeleton(number)
-	if firstRow, isDuplicate := p.rowsByWarrant[normalized]; isDuplicate {
-		return fmt.Errorf("%q is also in row %d", number, firstRow)
-	}
-	p.rowsByWarrant[normalized] = rowNumber
-	return nil
-}
-
-func buildKind(commodity, grade string) (string, error) {
-	commodity = receipt.NormalizeKind(commodity)
-	if strings.Contains(commodity, "/") || strings.TrimRight(commodity, ".,;") != commodity {
-		return "", fmt.Errorf("%q contains a slash or ends with punctuation", commodity)
-	}
-	kind := receipt.NormalizeKind(commodity + "/" + grade)
-	return kind, receipt.ValidateKind(kind)
-}
-
-func (p *parser) parseQuantity(text, unit string) (uint64, error) {
-	number, err := p.convention.ParseNumber(text)
-	if err != nil {
-		return 0, err
-	}
-	milligrams, exact, err := receipt.ConvertQuantity(number, unit)
-	if err != nil || exact {
-		return milligrams, err
-	}
-	if !p.options.RoundDown {
-		return 0, fmt.Errorf("%s %s is not a whole number of milligrams; --round-down issues %d mg", text, unit, milligrams)
-	}
-	p.file.RoundedCount++
-	return milligrams, nil
-}
-
-func (p *parser) resolveOwner(text string) (owner receipt.PublicKey, err error) {
-	owner, found := p.owners[text]
-	if !found {
-		owner, err = p.options.ResolveOwner(text)
-		if err == nil {
-			p.owners[text] = owner
-		}
-	}
-	return owner, err
+	return rowCount
 }

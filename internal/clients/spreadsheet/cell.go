@@ -39,7 +39,7 @@ func (t *Table) checkCells(cells []string) error {
 			return t.WrapCellError(index, t.schema.ErrEncoding)
 		case index >= len(t.Names) || t.Names[index] == "":
 			return t.WrapCellError(index, fmt.Errorf("%.256q has no header; quote cells that contain %q", cell, t.separator))
-		case len(cell) <= maxErrorValueBytes && errorValuePattern.MatchString(cell):
+		case len(cell) <= maxErrorValueBytes && (cell[0] == '#' || strings.Contains(cell, ":")) && errorValuePattern.MatchString(cell):
 			return t.WrapCellError(index, fmt.Errorf("%q is a spreadsheet's error value; correct the cell", cell))
 		}
 	}

@@ -94,7 +94,11 @@ func FindTable(text string, schema *Schema) (*Table, error) {
 var lineBreakPattern = regexp.MustCompile(`\s*\n\s*`)
 
 func normalizeColumnName(cell string) string {
-	return strings.ToLower(lineBreakPattern.ReplaceAllString(cleanCell(cell), " "))
+	cell = cleanCell(cell)
+	if strings.Contains(cell, "\n") {
+		cell = lineBreakPattern.ReplaceAllString(cell, " ")
+	}
+	return strings.ToLower(cell)
 }
 
 // parseHeader reads the header from the start of text. A quoted cell may span lines.

@@ -6,16 +6,26 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 )
 
-// A name is shorter than an address or a hexadecimal public key, so they cannot be confused.
-var keyNamePattern = regexp.MustCompile(`^[\pL\pN][\pL\pN._-]{0,47}$`)
+// maxNameLength is below that of an address or a hexadecimal public key, so they cannot be confused.
+const maxNameLength = 48
+
+func isValidName(name string) bool {
+	for index, character := range name {
+		if !unicode.IsLetter(character) && !unicode.IsNumber(character) && (index == 0 || !strings.ContainsRune("._-", character)) {
+			return false
+		}
+	}
+	return name != "" && utf8.RuneCountInString(name) <= maxNameLength
+}
 
 // getNamedPath returns the path of the key, contact or account called name.
 func (p Profile) getNamedPath(subdirectory, name, suffix string) (string, error) {
-	if !keyNamePattern.MatchString(name) {
+	if !isValidName(name) {
 		return "", fmt.Errorf("key name is %.80q, expected a letter or digit followed by at most 47 letters, digits, '.', '_' or '-'", name)
 	}
 	return filepath.Join(p.Directory, subdirectory, name+suffix), nil
@@ -46,7 +56,7 @@ func loadNamedFiles[T any](directory, suffix string, load func(name string) (T, 
 	var values []T
 	for _, entry := range entries {
 		name, hasSuffix := strings.CutSuffix(entry.Name(), suffix)
-		if !hasSuffix || !keyNamePattern.MatchString(name) {
+		if !hasSuffix || !isValidName(name) {
 			continue
 		}
 		value, err := load(name)
