@@ -33,15 +33,19 @@ func DecodeText(input io.Reader, encodingName string, errInvalid error) (string,
 	}
 	buffered := bufio.NewReader(input)
 	for signature, format := range workbookSignatures {
-		start, _ := buffered.Peek(len(signature)) // ReadAll reports a read error.
+		start, _ := buffered.Peek(len(signature)) // Copy reports a read error.
 		if bytes.Equal(start, []byte(signature)) {
 			return "", fmt.Errorf(`%w: it is %s; save the sheet as "CSV UTF-8"`, errInvalid, format)
 		}
 	}
 	decoded := transform.NewReader(buffered, unicode.BOMOverride(encoding.NewDecoder()))
-	text, err := io.ReadAll(io.LimitReader(decoded, MaxFileBytes+1))
-	if len(text) > MaxFileBytes {
+	var text strings.Builder
+	if sized, hasSize := input.(interface{ Size() int64 }); hasSize {
+		text.Grow(int(min(sized.Size(), MaxFileBytes)))
+	}
+	_, err = io.Copy(&text, io.LimitReader(decoded, MaxFileBytes+1))
+	if text.Len() > MaxFileBytes {
 		return "", fmt.Errorf("%w: it exceeds the limit of %d bytes; split it", errInvalid, MaxFileBytes)
 	}
-	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)), err
+	return strings.ReplaceAll(strings.ReplaceAll(text.String(), "\r\n", "\n"), "\r", "\n"), err
 }

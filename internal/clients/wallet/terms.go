@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -15,6 +16,10 @@ type LedgerName string
 
 // UnmarshalJSON accepts a number or a string.
 func (n *LedgerName) UnmarshalJSON(data []byte) error {
+	if len(data) > 0 && len(bytes.Trim(data, "0123456789")) == 0 {
+		*n = LedgerName(data)
+		return nil
+	}
 	if json.Unmarshal(data, (*json.Number)(n)) == nil {
 		return nil
 	}
