@@ -203,12 +203,34 @@ func (s Set) AppendTo(buffer []byte) []byte {
 // DecodeAt reads the output of AppendTo from encoded[offset:] into s, reusing its
 // memory, and returns the offset at which it ends. It checks only the encoding.
 func (s *Set) DecodeAt(encoded []byte, offset int) (end int, err error) {
+	if end, isShort := s.decodeShortSet(encoded, offset); isShort {
+		return end, nil
+	}
 	reader := codec.NewReaderAt(encoded, offset)
-	s.decode(&reader)
+	s.decodeAnySet(&reader)
 	return reader.Offset(), reader.Err()
 }
 
+// decodeShortSet decodes a valid set of the first 64 ledgers without a branch on its size, and reports false for other input.
+func (s *Set) decodeShortSet(encoded []byte, offset int) (end int, isShort bool) {
+	if len(encoded)-offset < 9 {
+		return 0, false
+	}
+	size := int(encoded[offset])
+	word := binary.LittleEndian.Uint64(encoded[offset+1:offset+9]) & (1<<uint(8*size) - 1)
+	*s, end = Set{word0: word}, offset+1+size
+	return end, (bits.Len64(word)+7)/8 == size
+}
+
 func (s *Set) decode(reader *codec.Reader) {
+	if end, isShort := s.decodeShortSet(reader.Position()); isShort {
+		reader.Advance(end, nil)
+	} else {
+		s.decodeAnySet(reader)
+	}
+}
+
+func (s *Set) decodeAnySet(reader *codec.Reader) {
 	size := int(reader.ReadUint8())
 	var decoded Set
 	index, lastSize := 0, size
