@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -71,6 +72,7 @@ func (c *Client) newOperation(ctx context.Context, request *Request, done func(O
 	op.hasFastMode = header.Mode == receipt.ModeFast
 	if !op.isFast && !c.ignoresRetirements {
 		op.Issuers = header.Issuers
+		op.registrations = slices.Grow(op.registrations, op.ListAwaitedIssuers().Len())
 	}
 	op.CancelsOnOutage = getSkippedLedgers(ctx) != nil
 	if request.InputStates != nil {

@@ -23,20 +23,17 @@ func (id ID) ReplaceHome(issuer label.LedgerID) ID {
 // DeriveOutputID returns the ID of an output of the merge or split i, which is at position in
 // the order orderID. Its home is the output's first issuer.
 func (i *Item) DeriveOutputID(orderID OrderID, header *OrderHeader, position Position) ID {
-	var backing Backing
-	switch i.Type {
-	case Split:
-		backing = i.Outputs[position.Index].Backing
-	case Merge:
-		reader := codec.NewReader(append(make([]byte, 0, 128), i.mergedShares...))
-		backing = make(Backing, 0, 16)
-		backing.decode(&reader)
-	}
 	id := DeriveID(orderID, position)
-	if !header.NamesIssuers() || len(backing) == 0 { // The order is of an earlier release, or malformed.
-		return id
+	switch {
+	case !header.NamesIssuers(): // The order is of an earlier release.
+	case i.Type == Split && len(i.Outputs[position.Index].Backing) > 0:
+		return id.ReplaceHome(i.Outputs[position.Index].Backing[0].Issuer)
+	case i.Type == Merge:
+		if reader := codec.NewReader(i.mergedShares); reader.ReadUvarint() > 0 {
+			return id.ReplaceHome(label.LedgerID(reader.ReadUint8()))
+		}
 	}
-	return id.ReplaceHome(backing[0].Issuer)
+	return id
 }
 
 // NewNetworkID returns the ID of a new network, which starts with the bytes of seed.

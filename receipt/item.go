@@ -90,7 +90,7 @@ type Item struct {
 	// Terms is nil, or has the lock or the freeze that a Transfer sets.
 	Terms *Terms
 	// mergedShares is the result of appendMergedShares in a Merge, unless an earlier release has signed it. Order.SetIssuers sets it.
-	mergedShares string
+	mergedShares []byte
 	// inputProof is empty unless the order IsAbbreviated.
 	inputProof []merkle.Hash
 }
@@ -180,7 +180,7 @@ func (i *Item) validate(ledgerCount int) error {
 }
 
 func (i *Item) computeLeafHash() merkle.Hash {
-	if i.mergedShares != "" {
+	if len(i.mergedShares) > 0 {
 		return i.computeMergeHash()
 	}
 	if i.Type != Transfer {
@@ -193,7 +193,7 @@ func (i *Item) computeLeafHash() merkle.Hash {
 // AppendTo appends the canonical encoding of i.
 func (i *Item) AppendTo(buffer []byte) []byte {
 	buffer = i.appendPrefix(buffer)
-	if i.mergedShares != "" {
+	if len(i.mergedShares) > 0 {
 		buffer, _ = i.appendMergeInputs(buffer, nil)
 		return buffer
 	}
@@ -206,7 +206,7 @@ func (i *Item) AppendTo(buffer []byte) []byte {
 // decode reads the canonical encoding into i, reusing its slices.
 func (i *Item) decode(reader *codec.Reader) {
 	i.decodePrefix(reader)
-	if i.mergedShares != "" {
+	if len(i.mergedShares) > 0 {
 		i.decodeMergeInputs(reader, nil, false)
 		return
 	}
@@ -218,7 +218,7 @@ func (i *Item) decode(reader *codec.Reader) {
 // appendPrefix appends everything except the inputs' fields.
 func (i *Item) appendPrefix(buffer []byte) []byte {
 	typeAndFlags := byte(i.Type)
-	if i.mergedShares != "" {
+	if len(i.mergedShares) > 0 {
 		typeAndFlags |= mergedSharesFlag
 	}
 	if i.isExtended() {
@@ -229,8 +229,8 @@ func (i *Item) appendPrefix(buffer []byte) []byte {
 	} else {
 		buffer = codec.AppendCount(append(buffer, typeAndFlags), len(i.Inputs))
 	}
-	if i.mergedShares != "" {
-		buffer = i.appendInputOutline(codec.AppendString(buffer, i.mergedShares))
+	if len(i.mergedShares) > 0 {
+		buffer = i.appendInputOutline(codec.AppendBytes(buffer, i.mergedShares))
 	}
 	if i.Type != Split {
 		return append(buffer, i.Owner[:]...)
@@ -255,7 +255,7 @@ func (i *Item) decodeExtension(reader *codec.Reader) {
 
 func (i *Item) decodePrefix(reader *codec.Reader) {
 	typeAndFlags := reader.ReadUint8()
-	i.Type, i.Terms, i.mergedShares = ItemType(typeAndFlags&^(extendedItemFlag|mergedSharesFlag)), nil, ""
+	i.Type, i.Terms, i.mergedShares = ItemType(typeAndFlags&^(extendedItemFlag|mergedSharesFlag)), nil, i.mergedShares[:0]
 	i.Inputs = codec.Resize(i.Inputs, reader.ReadCount("input", MaxInputs))
 	for index := range i.Inputs {
 		i.Inputs[index].Authorization = nil
@@ -264,8 +264,8 @@ func (i *Item) decodePrefix(reader *codec.Reader) {
 		i.decodeExtension(reader)
 	}
 	if typeAndFlags&mergedSharesFlag != 0 {
-		i.mergedShares = string(reader.ReadFixed(reader.ReadCount("merged share byte", maxMergedSharesSize)))
-		if i.mergedShares == "" {
+		i.mergedShares = append(i.mergedShares, reader.ReadFixed(reader.ReadCount("merged share byte", maxMergedSharesSize))...)
+		if len(i.mergedShares) == 0 {
 			reader.Failf("the item's merged shares are present but empty")
 		}
 		i.decodeInputOutline(reader)

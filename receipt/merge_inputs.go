@@ -39,7 +39,7 @@ func (o *Order) IsWholeFor(source label.LedgerID) bool {
 // IterateAbbreviations yields each source for which the valid order o has a shorter form, and that form, which is valid until the next one.
 func (o *Order) IterateAbbreviations() iter.Seq2[label.LedgerID, *Order] {
 	return func(yield func(label.LedgerID, *Order) bool) {
-		if len(o.Items) != 1 || o.Items[0].mergedShares == "" || o.IsAbbreviated() {
+		if len(o.Items) != 1 || len(o.Items[0].mergedShares) == 0 || o.IsAbbreviated() {
 			return
 		}
 		inputs := o.Items[0].Inputs
@@ -68,7 +68,7 @@ func (o *Order) IterateAbbreviations() iter.Seq2[label.LedgerID, *Order] {
 	}
 }
 
-// inlineInputCount is the number of inputs that are hashed together, and without a heap allocation.
+// inlineInputCount is the number of inputs that are hashed without a heap allocation.
 const inlineInputCount = 16
 
 // isInputOmitted is false for a zero ID in a whole item, since a dishonest issuer can invent a receipt with it.
@@ -78,19 +78,10 @@ func (i *Item) isInputOmitted(index int) bool {
 
 // appendInputLeaves appends the hash and the index of each input that is not omitted.
 func (i *Item) appendInputLeaves(leaves []merkle.Hash, indexes []int) ([]merkle.Hash, []int) {
-	const leafSize = len(preimage.InputTag) - 1 + len(ID{}) + len(Digest{})
-	var storage [inlineInputCount][leafSize]byte
-	var messages [inlineInputCount][]byte
-	count := 0
 	for index := range i.Inputs {
 		if input := &i.Inputs[index]; !i.isInputOmitted(index) {
-			messages[count] = append(append(append(storage[count][:0], preimage.InputTag[1:]...), input.ID[:]...), input.Digest[:]...)
-			indexes, count = append(indexes, index), count+1
-		}
-		if count == len(messages) || index == len(i.Inputs)-1 {
-			leaves = slices.Grow(leaves, count)[:len(leaves)+count]
-			hashing.Sum256Batch(leaves[len(leaves)-count:], preimage.InputTag[0], messages[:count])
-			count = 0
+			leaf := append(append(append(make([]byte, 0, 64), preimage.InputTag...), input.ID[:]...), input.Digest[:]...)
+			leaves, indexes = append(leaves, hashing.Sum256(leaf)), append(indexes, index)
 		}
 	}
 	return leaves, indexes

@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -38,15 +39,15 @@ func (o *Order) declareMergedShares(states []State) {
 		if item.Type == Merge && inputCount > 0 {
 			merged := State{Kind: states[0].Kind, Backing: make(Backing, 0, 16)}
 			_ = applyMerge(&merged, states[:inputCount]) // ApplyItem returns the same error, and the destination refuses the order.
-			item.mergedShares = string(appendMergedShares(make([]byte, 0, 128), merged.Backing, states[:inputCount]))
+			item.mergedShares = appendMergedShares(make([]byte, 0, 8*len(merged.Backing)), merged.Backing, states[:inputCount])
 		}
 		states = states[inputCount:]
 	}
 }
 
 func (i *Item) checkMergedShares(merged Backing, states []State) error {
-	if i.mergedShares != "" && i.mergedShares != string(appendMergedShares(make([]byte, 0, 128), merged, states)) {
-		return fmt.Errorf("%w: the merge does not declare the backing %v of its inputs; call SetIssuers after the last change to them", ErrNotConserved, merged)
+	if len(i.mergedShares) > 0 && !bytes.Equal(i.mergedShares, appendMergedShares(make([]byte, 0, 128), merged, states)) {
+		return fmt.Errorf("%w: the merge does not declare the backing %v of its inputs; call SetIssuers after the last change to them", ErrNotConserved, slices.Clone(merged))
 	}
 	return nil
 }
@@ -54,7 +55,7 @@ func (i *Item) checkMergedShares(merged Backing, states []State) error {
 // DecodeMergedBacking returns the backing that a Merge declares for its output, in the memory of buffer, and the
 // index of the first input with the backing of issuer. It fails if the declaration is malformed or omits issuer.
 func (i *Item) DecodeMergedBacking(buffer Backing, issuer label.LedgerID) (merged Backing, firstInput int, err error) {
-	reader := codec.NewReader(append(make([]byte, 0, 128), i.mergedShares...))
+	reader := codec.NewReader(i.mergedShares)
 	merged, firstInput = buffer, -1
 	merged.decode(&reader)
 	for _, share := range merged {

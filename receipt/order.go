@@ -126,7 +126,7 @@ func (o *Order) ComputeID(network NetworkID) OrderID {
 }
 
 func (o *Order) appendLeafHashes(leaves []merkle.Hash) []merkle.Hash {
-	if len(o.Items) == 1 || slices.ContainsFunc(o.Items, func(item Item) bool { return item.mergedShares != "" }) {
+	if len(o.Items) == 1 || slices.ContainsFunc(o.Items, func(item Item) bool { return len(item.mergedShares) > 0 }) {
 		for index := range o.Items {
 			leaves = append(leaves, o.Items[index].computeLeafHash())
 		}

@@ -129,7 +129,7 @@ func (o *Order) validateIssuers(ledgerCount int, isComplete bool) error {
 		expectedKey = o.computeRoutingKey()
 	}
 	for index := range o.Items {
-		if item := &o.Items[index]; (item.mergedShares != "") != (item.Type == Merge && header.NamesIssuers()) {
+		if item := &o.Items[index]; (len(item.mergedShares) > 0) != (item.Type == Merge && header.NamesIssuers()) {
 			return fmt.Errorf("item %d does not match the header; call SetIssuers after the last change to the items", index)
 		}
 	}

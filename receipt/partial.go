@@ -142,7 +142,7 @@ func (p *PartialOrder) AppendWithStates(buffer []byte, states []State) []byte {
 	for itemIndex := range p.Items {
 		item := &p.Items[itemIndex]
 		buffer = item.appendPrefix(buffer)
-		if item.mergedShares != "" {
+		if len(item.mergedShares) > 0 {
 			buffer, states = item.appendMergeInputs(buffer, states)
 			continue
 		}
@@ -170,7 +170,7 @@ func (p *PartialOrder) DecodeWithStates(encoded []byte, offset int, states []Sta
 	for itemIndex := range p.Items {
 		item := &p.Items[itemIndex]
 		item.decodePrefix(reader)
-		if item.mergedShares != "" {
+		if len(item.mergedShares) > 0 {
 			item.decodeMergeInputs(reader, &states, hashesStates)
 			continue
 		}

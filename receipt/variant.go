@@ -39,7 +39,7 @@ func (s *State) ComputeVariant(holder label.LedgerID) Variant {
 	if s.Backing[0].Issuer == holder {
 		return variant
 	}
-	checksum := xxhash.Sum64(append(s.Backing.AppendTo(make([]byte, 0, 64)), s.Kind...))
+	checksum := xxhash.Sum64(append(s.Backing.AppendTo(make([]byte, 0, 160)), s.Kind...))
 	return variant | Variant(checksum%variantKnownBit)
 }
 

@@ -112,3 +112,15 @@ func TestResizeKeepsElementsWithinTheCapacity(t *testing.T) {
 		}
 	}
 }
+
+func TestReserveDoublesTheCapacity(t *testing.T) {
+	values := append(make([]byte, 0, 4), 1, 2, 3)
+	if same := Reserve(values, 1); &same[0] != &values[0] {
+		t.Error("Reserve has copied a slice that has room")
+	}
+	for count, expected := range map[int]int{2: 8, 10: 13} {
+		if grown := Reserve(values, count); cap(grown) != expected || string(grown) != string(values) {
+			t.Errorf("Reserve(%d) gives %v with capacity %d, expected %v and %d", count, grown, cap(grown), values, expected)
+		}
+	}
+}

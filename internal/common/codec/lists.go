@@ -11,6 +11,15 @@ func Resize[Slice ~[]Element, Element any](values Slice, length int) Slice {
 	return slices.Grow(values[:cap(values)], length-cap(values))[:length]
 }
 
+// Reserve is slices.Grow for a large buffer. It at least doubles the capacity, and leaves the new part untouched. The steps of
+// append are a quarter each, and clear their spare capacity, so a buffer of some megabytes faults in five times its size.
+func Reserve[Slice ~[]Element, Element any](values Slice, count int) Slice {
+	if count <= cap(values)-len(values) {
+		return values
+	}
+	return append(make(Slice, 0, max(2*cap(values), len(values)+count)), values...)
+}
+
 // AppendHashes appends a counted list of hashes.
 func AppendHashes(buffer []byte, hashes [][32]byte) []byte {
 	buffer = AppendCount(buffer, len(hashes))

@@ -1,6 +1,7 @@
 package compaction
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -30,13 +31,17 @@ var (
 
 // streamCoder compresses the first stream of a frame with zstd. The other streams have few repeats, so it only codes their bytes:
 // a stream is its size and its length-prefixed chunks, each a Huffman block unless that would be no smaller.
-type streamCoder struct{ huffman huff0.Scratch }
+type streamCoder struct {
+	huffman    huff0.Scratch
+	compressed []byte
+}
 
 func (c *streamCoder) appendStream(frame []byte, index int, stream []byte) []byte {
 	if index == columnText {
-		return codec.AppendBytes(frame, getCompressor().EncodeAll(stream, nil))
+		c.compressed = getCompressor().EncodeAll(stream, codec.Reserve(c.compressed[:0], len(stream)))
+		return codec.AppendBytes(codec.Reserve(frame, len(c.compressed)+binary.MaxVarintLen64), c.compressed)
 	}
-	frame = codec.AppendCount(frame, len(stream))
+	frame = codec.AppendCount(codec.Reserve(frame, len(stream)), len(stream))
 	for chunk := range slices.Chunk(stream, huff0.BlockSizeMax) {
 		frame = codec.AppendBytes(frame, c.compressChunk(chunk))
 	}

@@ -93,7 +93,8 @@ func (e *FrameEncoder) FinishFrame() ([]byte, error) {
 
 // encodeEntry keeps only the text of entry, so that its memory stays in the cache.
 func (e *FrameEncoder) encodeEntry(entry *SplitEntry) {
-	s, text := &e.scanner, e.scanner.text[:0]
+	const framingBytes = 128
+	s, text := &e.scanner, codec.Reserve(e.scanner.text[:0], entry.countBytes()+framingBytes+paddingBytes)
 	if e.textBytes == 0 {
 		e.network = [networkBytes]byte{}
 		copy(e.network[:], entry.CertifiedHeader)
@@ -122,7 +123,7 @@ func (e *FrameEncoder) encodeEntry(entry *SplitEntry) {
 // verifyEntry executes the codes of the last entry. It does not hash the orders again, but checks that a decoder would hash the same bytes.
 func (e *FrameEncoder) verifyEntry() error {
 	encoder, checker, hasSameTransfers := &e.scanner, &e.checker, false
-	checker.text, checker.literals.data = slices.Grow(checker.text[:0], len(encoder.text)+paddingBytes)[:len(encoder.text)], encoder.literals.addPadding()
+	checker.text, checker.literals.data = codec.Reserve(checker.text[:0], len(encoder.text)+paddingBytes)[:len(encoder.text)], encoder.literals.addPadding()
 	for index := range checker.columns {
 		checker.columns[index].data = encoder.columns[index].addPadding()
 	}
@@ -156,7 +157,7 @@ func (e *FrameEncoder) compressColumns() ([]byte, error) {
 
 func (e *FrameEncoder) verifyColumn(index int, compressed []byte) (err error) {
 	reader, expected := codec.NewReader(compressed), e.scanner.columns[index]
-	e.checkedColumn, err = e.coder.readStream(&reader, index, e.checkedColumn)
+	e.checkedColumn, err = e.coder.readStream(&reader, index, codec.Reserve(e.checkedColumn[:0], len(expected)+paddingBytes))
 	if err == nil && !bytes.Equal(e.checkedColumn, expected) {
 		err = fmt.Errorf("its %d bytes decompress to %d other bytes", len(expected), len(e.checkedColumn))
 	}

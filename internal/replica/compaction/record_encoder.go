@@ -6,6 +6,8 @@ import (
 	"math"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
 )
 
 // A collision in a table only costs a repeated literal.
@@ -68,7 +70,7 @@ func (e *recordEncoder) addBytes(column, start, end int) {
 	case size <= maxColumnBytes:
 		*output = append(*output, e.text[start:end]...)
 	default:
-		e.columns[columnText] = append(e.columns[columnText], e.text[start:end]...)
+		e.columns[columnText] = append(codec.Reserve(e.columns[columnText], size), e.text[start:end]...)
 	}
 }
 

@@ -2,7 +2,8 @@ package compaction
 
 import (
 	"encoding/binary"
-	"slices"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
 )
 
 const (
@@ -36,7 +37,7 @@ func (s *outputStream) addByte(value byte) { *s = append(*s, value) }
 
 func (s *outputStream) addShort(source *[shortBytes]byte, size int) {
 	if cap(*s)-len(*s) < shortBytes {
-		*s = slices.Grow(*s, len(*s)+shortBytes)
+		*s = codec.Reserve(*s, shortBytes)
 	}
 	copyShort(getShort(*s, len(*s)), source)
 	*s = (*s)[:len(*s)+size]
@@ -44,7 +45,7 @@ func (s *outputStream) addShort(source *[shortBytes]byte, size int) {
 
 // addPadding returns s with the capacity that an inputStream needs.
 func (s *outputStream) addPadding() []byte {
-	*s = slices.Grow(*s, paddingBytes)
+	*s = codec.Reserve(*s, paddingBytes)
 	return *s
 }
 

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"unsafe"
+
+	"github.com/tevora-clearing/tessera/internal/common/codec"
 )
 
 // maxRetainedUndoBytes bounds the undo buffer that is kept for a later transaction.
@@ -61,10 +63,10 @@ func (u *undoLog) saveCounters(t *Table) {
 
 func (u *undoLog) saveChange(t *Table, kind changeKind, entry indexEntry, oldRecord []byte) {
 	class, index := t.splitLocation(entry.getLocation())
-	u.changes = append(u.changes, slotChange{entry, uint32(len(oldRecord)), uint16(t.id), kind, t.slabs[class].markChanged(index)})
+	u.changes = append(codec.Reserve(u.changes, 1), slotChange{entry, uint32(len(oldRecord)), uint16(t.id), kind, t.slabs[class].markChanged(index)})
 	PrefetchSpare(u.changes)
 	if len(oldRecord) > 0 {
-		u.data = append(u.data, oldRecord...)
+		u.data = append(codec.Reserve(u.data, len(oldRecord)), oldRecord...)
 		PrefetchSpareBytes(u.data, len(oldRecord))
 	}
 }
