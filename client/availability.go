@@ -59,6 +59,9 @@ func (c *Client) listUncheckedLedgers(sources label.Set, decider label.LedgerID)
 }
 
 func (c *Client) checkReadiness(ctx context.Context, ledgers label.Set) error {
+	if ledgers.IsEmpty() {
+		return nil
+	}
 	responses := callLedgers(ledgers, func(ledger label.LedgerID) (struct{}, error) {
 		return struct{}{}, c.getSession(ledger).waitUntilReady(ctx)
 	})

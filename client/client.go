@@ -40,7 +40,7 @@ type Config struct {
 	// and Key is its private key.
 	Certificate []byte
 	Key         ed25519.PrivateKey
-	// Linger is the least time between two batches to one ledger. It grows up to
+	// Linger is the least mean time between two batches to one ledger. It grows up to
 	// tenfold with the ledger's latency. A call after a quiet period is sent at
 	// once. Zero selects DefaultLinger.
 	Linger time.Duration

@@ -193,7 +193,10 @@ func (s *session) flush() {
 	s.lock()
 	defer s.unlock()
 	s.sendQueuedReads()
-	s.flushTimer, s.flushedAt, s.unflushedCount = nil, s.now, 0
+	// A quiet period allows a few flushes at once, so that the dependent steps of one call do not each linger.
+	const maxEarlyFlushes = 4
+	s.flushedAt = min(max(s.flushedAt+s.flushInterval, s.now-maxEarlyFlushes*s.client.linger), s.now)
+	s.flushTimer, s.unflushedCount = nil, 0
 	s.machine.Pacer.ExpireEstimates(s.now)
 	for _, replica := range s.streams {
 		if len(replica.queued) > 0 {
