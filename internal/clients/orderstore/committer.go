@@ -31,6 +31,8 @@ type writeGroup struct {
 type committer struct {
 	mutex     sync.Mutex
 	nextGroup *writeGroup
+	// lastSize is the number of entries of the last group.
+	lastSize int
 	// committing is held while a group is committed.
 	committing sync.Mutex
 	marker     vfs.File
@@ -64,7 +66,7 @@ func (c *committer) addEntries(db *pebble.DB, entries []entry, locks ...sync.Loc
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.nextGroup == nil {
-		c.nextGroup = &writeGroup{done: make(chan struct{})}
+		c.nextGroup = &writeGroup{entries: make([]entry, 0, c.lastSize), locks: make([]sync.Locker, 0, 2*c.lastSize), done: make(chan struct{})}
 		go c.commitNextGroup(db)
 	}
 	group := c.nextGroup
@@ -76,7 +78,7 @@ func (c *committer) commitNextGroup(db *pebble.DB) {
 	c.committing.Lock()
 	c.mutex.Lock()
 	group := c.nextGroup
-	c.nextGroup = nil
+	c.nextGroup, c.lastSize = nil, len(group.entries)
 	c.mutex.Unlock()
 	group.err = c.commitBatch(db, group.entries)
 	c.committing.Unlock()

@@ -50,13 +50,18 @@ func (v *fileVersion) isCurrent() bool {
 	return err == nil && os.SameFile(info, v.info) && info.ModTime().Equal(v.info.ModTime())
 }
 
-// resolveName calls load unless the files of name are unchanged since it has succeeded.
-func (c *nameCache) resolveName(profile identity.Profile, name string, load func(string) (receipt.PublicKey, error)) (receipt.PublicKey, error) {
+// findName returns the result of resolveName, unless the files of name have changed since.
+func (c *nameCache) findName(name string) (_ receipt.PublicKey, isCached bool) {
 	entry, _ := c.names.Load(name)
 	cached, isCached := entry.(*resolvedName)
-	if isCached && !slices.ContainsFunc(cached.files, func(file fileVersion) bool { return !file.isCurrent() }) {
-		return cached.publicKey, nil
+	if !isCached || slices.ContainsFunc(cached.files, func(file fileVersion) bool { return !file.isCurrent() }) {
+		return receipt.PublicKey{}, false
 	}
+	return cached.publicKey, true
+}
+
+// resolveName calls load, and keeps its result for findName.
+func (c *nameCache) resolveName(profile identity.Profile, name string, load func(string) (receipt.PublicKey, error)) (receipt.PublicKey, error) {
 	files := []fileVersion{readFileVersion(profile.KeyPath(name)), readFileVersion(profile.GetContactPath(name))}
 	if files[0].info == nil && files[1].info == nil {
 		files = append(files, readFileVersion(profile.GetRemoteKeyPath(name)), readFileVersion(profile.GetAccountPath(name)))

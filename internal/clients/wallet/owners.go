@@ -46,7 +46,7 @@ func (w *Wallet) parseRecipient(text string) (receipt.PublicKey, error) {
 	if err := validateKey(publicKey); err != nil {
 		return receipt.PublicKey{}, newValueError(fmt.Errorf("%w; use the owner's address (%s...)", err, receipt.AddressPrefix))
 	}
-	if !strings.EqualFold(text, publicKey.String()) {
+	if len(text) != 2*len(publicKey) || !strings.EqualFold(text, publicKey.String()) {
 		return publicKey, nil
 	}
 	isKnown, err := w.getKeyCache().isKnown(w.Profile, publicKey)
@@ -67,12 +67,15 @@ func (w *Wallet) parseCurrentOwner(text string) (receipt.PublicKey, error) {
 	if isFound {
 		return parsed, nil
 	}
-	if publicKey, err := receipt.ParsePublicKey(text); err == nil {
+	if publicKey, isCached := w.getKeyCache().names.findName(text); isCached {
 		return publicKey, nil
 	}
 	address, addressError := receipt.ParseAddress(text)
 	if addressError == nil {
 		return address.PublicKey(), nil
+	}
+	if publicKey, err := receipt.ParsePublicKey(text); err == nil {
+		return publicKey, nil
 	}
 	publicKey, err := w.resolveName(text)
 	switch {

@@ -47,7 +47,7 @@ func (q *signingQueue) joinGroup(signer signing.Signer, digest [32]byte) (_ *sig
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.open == nil || len(q.open.items) == maxSigningGroupSize {
-		q.open = new(signingGroup)
+		q.open = &signingGroup{signers: make([]signing.Signer, 0, maxSigningGroupSize), items: make([]signing.Item, 0, maxSigningGroupSize)}
 		q.open.done.Add(1)
 	}
 	group := q.open
