@@ -75,6 +75,15 @@ func appendSignatures(buffer []byte, order *receipt.Order, signatures []OwnerSig
 }
 
 func decodeSignatures(reader *codec.Reader, order *receipt.Order, signatures []OwnerSignature) []OwnerSignature {
+	// Most orders have one input and its owner's signature: the number 1, the signature, and the final 0.
+	const soleSize = 1 + len(receipt.Signature{}) + 1
+	data, offset := reader.Position()
+	if unread := data[offset:]; len(unread) >= soleSize && unread[0] == 1 && unread[soleSize-1] == 0 && order.IsSingleTransfer() && order.Items[0].Inputs[0].Authorization == nil {
+		signatures = codec.Resize(signatures, 1)
+		signature := &signatures[0]
+		signature.Owner, signature.Signature, signature.Account = order.Items[0].Inputs[0].Owner, receipt.Signature(reader.ReadFixed(soleSize)[1:]), nil
+		return signatures
+	}
 	signatures = signatures[:0]
 	signers := make([]*receipt.PublicKey, 0, 16)
 	for key := range order.Signers {
