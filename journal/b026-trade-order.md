@@ -25,3 +25,14 @@ Past it, the file is rejected before any trade starts. Random files with four ow
 **Tests.** `TestShuffledChainRunsEachSaleAfterItsPurchase`, `TestImpossibleSaleDoesNotDisplaceRepurchase`,
 `TestContradictoryBasketsAreRejected`, `TestWithLedger/two_names_of_one_receipt`, `TestShuffledBasketsAreOrdered`, `TestSearchKeepsOutputsAndFileOrder`.
 `TestManyShuffledBasketsOfFewReceiptsAreOrdered` is expected to fail.
+
+**Later.** Two additions were tried on eight files of each size. Neither makes the search complete, so the issue stays open.
+
+| Files ordered, by receipts and trades | 20, 70 | 20, 100 | 10, 100 | 5, 100 | 50, 200 | 200, 400 |
+|---|---|---|---|---|---|---|
+| Before | 7 | 0 | 0 | 7 | 0 | 4 |
+| The restarts try large baskets first (kept) | 8 | 2 | 5 | 8 | 0 | 5 |
+| Each step looks for trades that wait for each other | 8 | 3 | 2 | 8 | 0 | 8 |
+| Both | 8 | 5 | 7 | 8 | 3 | 8 |
+
+The second (`experiments/basket-deadlocks`) doubled the time of a rejection, and its cost per step grows with the group, so the step limit would no longer bound a large file.

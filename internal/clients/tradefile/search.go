@@ -170,9 +170,11 @@ func (s *orderSearch) completeOrder(group []*Trade) bool {
 	return false
 }
 
+// maybeShuffleTrades puts large baskets first, because all their receipts are seldom at the seller together.
 func (s *orderSearch) maybeShuffleTrades(trades []*Trade) []*Trade {
 	if s.random != nil {
 		s.random.Shuffle(len(trades), func(first, second int) { trades[first], trades[second] = trades[second], trades[first] })
+		slices.SortStableFunc(trades, func(a, b *Trade) int { return cmp.Compare(len(b.inputs), len(a.inputs)) })
 	}
 	return trades
 }

@@ -91,6 +91,11 @@ func TestSearchRestartsAfterAnEarlyWrongChoice(t *testing.T) {
 	}
 }
 
+// Without that preference, the search orders no file of this size. With it, it orders most.
+func TestSearchTriesLargeBasketsFirst(t *testing.T) {
+	requireValidOrder(t, formatShuffledBaskets(0, 10, 100))
+}
+
 func TestManyShuffledBasketsOfFewReceiptsAreOrdered(t *testing.T) {
 	knownbug.ExpectFailure(t, "no order was found", func(t *testing.T) { requireValidOrder(t, formatShuffledBaskets(0, 20, 100)) })
 }
