@@ -10,7 +10,7 @@ import (
 // Limits of the uncommitted blocks that a replica keeps. Past them it drops a
 // block and fetches it later. The next height is exempt from the byte limit.
 const (
-	maxBufferedHeights      = 128
+	maxBufferedHeights      = 512
 	maxBufferedBytesPerPeer = 32 << 20
 )
 

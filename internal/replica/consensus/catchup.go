@@ -105,13 +105,7 @@ func (c *Core) maybeFetchBlocks() {
 		f.failed |= 1 << f.peer
 		f.failureCount, f.stripeCount = f.failureCount+1, 0
 	}
-	unavailable := proof.SignerSet(1 << c.index)
-	for index := range uint8(proof.ReplicaCount) {
-		if c.peers[index].transfer.isFetchInFlight {
-			unavailable |= 1 << index
-			c.sendPing(index)
-		}
-	}
+	unavailable := c.pingBusyPeers() | 1<<c.index
 	f.height, f.retryAt = height, c.timers.elapsed+c.getResendInterval()+estimateTransferTime(f.responseBytes)
 	f.isPending = unavailable != allReplicas
 	if f.isPending {
@@ -123,6 +117,25 @@ func (c *Core) maybeFetchBlocks() {
 		}
 		c.requestBlocks(f.peer, FetchRequest{Height: height, Count: f.stripeCount})
 	}
+}
+
+// pingBusyPeers returns the peers that must get no fetch request. Those include the leader while two reachable followers
+// have one: one of them is honest, and a third copy would delay the new blocks on the leader's link for longer than itself.
+func (c *Core) pingBusyPeers() (busy proof.SignerSet) {
+	reachableCount := 0
+	for index := range uint8(proof.ReplicaCount) {
+		if p := &c.peers[index]; p.transfer.isFetchInFlight {
+			busy |= 1 << index
+			c.sendPing(index)
+			if c.timers.elapsed < p.reachableUntil {
+				reachableCount++
+			}
+		}
+	}
+	if reachableCount >= weakQuorumSize {
+		busy |= 1 << c.Leader()
+	}
+	return busy
 }
 
 // selectPeer rotates, so that a liar that has not failed serves at most every other request.
@@ -172,7 +185,7 @@ func (c *Core) continueFetch(from uint8, responseBytes, blockCount int) {
 	f.responseBytes = min(responseBytes, maxFetchBytes)
 	f.failed &^= 1 << from
 	c.updateStripeCount(from, responseBytes, blockCount)
-	if responseBytes < maxFetchBytes/2 && blockCount < maxBufferedHeights && f.stripeCount == 0 {
+	if responseBytes < maxFetchBytes/2 && blockCount < maxFetchBlocks && f.stripeCount == 0 {
 		f.failed |= 1 << from // Short responses would let a liar slow the catch-up.
 	}
 	// Marking the leader as failed selects a follower first, because the leader's thread and its

@@ -11,7 +11,7 @@ func TestNextFetchLeavesBeforeExecutionAndSparesLeader(t *testing.T) {
 	c := newCluster(t)
 	c.runFor(0, deliverAll)
 	leader, follower := c.nodes[0], c.nodes[3]
-	for number := range 3 * maxBufferedHeights {
+	for number := range 3 * maxFetchBlocks {
 		leader.application.addInput(fmt.Sprint(number), c.now)
 		leader.tick()
 		c.runFor(0, func(sent envelope) bool { return sent.to == follower })

@@ -311,7 +311,7 @@ func (f *FetchResponse) AppendTo(buffer []byte) []byte {
 // Decode reads f from reader.
 func (f *FetchResponse) Decode(reader *codec.Reader) {
 	f.Pruned = reader.ReadBool()
-	f.Blocks = make([]FetchedBlock, reader.ReadCount("fetched block", maxBufferedHeights))
+	f.Blocks = make([]FetchedBlock, reader.ReadCount("fetched block", maxFetchBlocks))
 	for index := range f.Blocks {
 		f.Blocks[index] = FetchedBlock{Certified: decodeOptionalHeader(reader), Block: new(Block)}
 		f.Blocks[index].Block.Decode(reader)

@@ -3,8 +3,9 @@ package consensus
 import "github.com/tevora-clearing/tessera/proof"
 
 const (
-	// maxFetchBytes limits a fetch response, unless its first block is larger.
-	maxFetchBytes = 4 << 20
+	// These limit a fetch response, unless its first block is larger.
+	maxFetchBytes  = 4 << 20
+	maxFetchBlocks = 128
 	// maxServedBytes limits the fetch responses to one peer in one status
 	// interval. Past it, requests are ignored.
 	maxServedBytes = 512 << 20
@@ -75,7 +76,7 @@ func (c *Core) sendBlocks(to uint8, request *FetchRequest, blocks []FetchedBlock
 }
 
 func (f *FetchRequest) fitsResponse(blocks []FetchedBlock, size int, added *Block) bool {
-	maxCount, maxBytes := maxBufferedHeights, maxFetchBytes
+	maxCount, maxBytes := maxFetchBlocks, maxFetchBytes
 	if f.Count > 0 {
 		maxCount, maxBytes = min(int(f.Count), maxCount), 2*maxBytes
 	}

@@ -12,7 +12,7 @@ const (
 	// maxStripeDuration is the slowest response with which a replica does that. It bounds what a liar gains.
 	maxStripeDuration = 250 * time.Millisecond
 	// maxStripeCount leaves small blocks, whose catch-up is not limited by the link, to single requests.
-	maxStripeCount = maxBufferedHeights / 8
+	maxStripeCount = maxFetchBlocks / 8
 	// maxFetchedAheadBytes pauses the fetch, so that the buffer drops no response while execution is slower.
 	maxFetchedAheadBytes = maxBufferedBytesPerPeer - 3*maxFetchBytes
 )
