@@ -30,12 +30,13 @@ func ReadCPUTimes() cpuTimes {
 		return cpuTimes{}
 	}
 	defer file.Close()
-	return parseCPUTimes(bufio.NewScanner(file), allowed.IsSet)
+	return parseCPUTimes(bufio.NewScanner(file), allowed.IsSet, readNiceValue() <= 0)
 }
 
 // parseCPUTimes sums the lines of /proc/stat for the allowed CPUs. Package procfs needs six times the CPU time for that.
-func parseCPUTimes(lines *bufio.Scanner, isAllowed func(index int) bool) (times cpuTimes) {
-	const ticksPerSecond, idleColumn, ioWaitColumn, stealColumn = 100, 3, 4, 7
+// If preemptsNice, the time of threads with a positive nice value counts as idle.
+func parseCPUTimes(lines *bufio.Scanner, isAllowed func(index int) bool, preemptsNice bool) (times cpuTimes) {
+	const ticksPerSecond, niceColumn, idleColumn, ioWaitColumn, stealColumn = 100, 1, 3, 4, 7
 	for lines.Scan() && strings.HasPrefix(lines.Text(), "cpu") {
 		name, values, _ := strings.Cut(lines.Text(), " ")
 		index, err := strconv.Atoi(name[len("cpu"):])
@@ -46,7 +47,7 @@ func parseCPUTimes(lines *bufio.Scanner, isAllowed func(index int) bool) (times 
 			var value string
 			value, values, _ = strings.Cut(values, " ")
 			ticks, _ := strconv.ParseUint(value, 10, 64) // A missing column counts as 0.
-			if column == idleColumn || column == ioWaitColumn {
+			if column == idleColumn || column == ioWaitColumn || column == niceColumn && preemptsNice {
 				times.idleSeconds += float64(ticks) / ticksPerSecond
 			} else {
 				times.busySeconds += float64(ticks) / ticksPerSecond

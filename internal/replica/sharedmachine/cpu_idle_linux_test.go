@@ -13,8 +13,10 @@ cpu1 1000 1000 1000 1000 1000 1000 1000 1000 0 0
 cpu12 100 0 0 100 0 0 0 0 0 0
 intr 1 2 3
 `
-	times := parseCPUTimes(bufio.NewScanner(strings.NewReader(stat)), func(index int) bool { return index != 1 })
-	if expected := (cpuTimes{busySeconds: 104, idleSeconds: 25}); times != expected {
-		t.Errorf("times are %+v, expected %+v", times, expected)
+	for preemptsNice, expected := range map[bool]cpuTimes{false: {busySeconds: 104, idleSeconds: 25}, true: {busySeconds: 102, idleSeconds: 27}} {
+		times := parseCPUTimes(bufio.NewScanner(strings.NewReader(stat)), func(index int) bool { return index != 1 }, preemptsNice)
+		if times != expected {
+			t.Errorf("with preemptsNice %t, times are %+v, expected %+v", preemptsNice, times, expected)
+		}
 	}
 }
