@@ -110,7 +110,7 @@ func (a application) CommitBlock(block *consensus.Block, certified *proof.Certif
 		return progress
 	}
 	a.idleSyncAt = now.Add(idleSyncDelay)
-	a.pacer.RecordCommit(now, len(block.Payload))
+	a.pacer.RecordCommit(now)
 	a.counters.RequestsCommitted += uint64(len(inputs.Requests))
 	a.counters.DeliveriesCommitted += uint64(len(inputs.Deliveries))
 	a.counters.DisputesSent += result.DisputeCount

@@ -60,9 +60,9 @@ type Options struct {
 	Snapshot  statesync.SnapshotOptions
 	Detection detection.Options
 
-	// BlockInterval is the least average time between blocks under sustained load.
+	// BlockInterval is the average time between blocks under sustained load while CPU time is idle.
 	BlockInterval time.Duration
-	// MaxBlockInterval caps the interval, which grows when commits are slow and CPU time is short.
+	// MaxBlockInterval caps the interval, which grows when commits are slow or CPU time is short.
 	MaxBlockInterval time.Duration
 	// MaxPendingBytes bounds the memory charged to unanswered client entries and
 	// forwarded requests. Past it, they get a retryable error.
@@ -82,7 +82,7 @@ func DefaultOptions() Options {
 		Channel:          channel.DefaultOptions(),
 		Snapshot:         statesync.DefaultSnapshotOptions(),
 		Detection:        detection.DefaultOptions(),
-		BlockInterval:    50 * time.Millisecond,
+		BlockInterval:    20 * time.Millisecond,
 		MaxBlockInterval: 250 * time.Millisecond,
 		MaxPendingBytes:  64 << 20,
 		RecentEventBytes: 8 << 20,

@@ -7,116 +7,102 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 )
 
-// countBlocks returns how many blocks a leader that always has input commits in duration.
-func countBlocks(duration, commitDuration time.Duration, payloadBytes int, isFull bool) (blockCount int) {
-	config := Config{BlockInterval: 50 * time.Millisecond, MaxBlockInterval: 250 * time.Millisecond}
-	p := NewPacer(config)
-	start := clock.Instant(0).Add(time.Hour)
-	for now := start; now.Sub(start) < duration; now = max(now, p.nextProposalAt) {
-		p.RecordProposal(now, payloadBytes, isFull)
-		now = now.Add(commitDuration)
-		p.RecordCommit(now, payloadBytes)
-		blockCount++
-	}
-	return blockCount
+const millisecond = time.Millisecond
+
+// load describes a leader that always has input.
+type load struct {
+	idleRatio      float64
+	commitDuration time.Duration
+	// A block has fixedBytes, and what arrives at bytesPerSecond.
+	fixedBytes, bytesPerSecond int
+	isFull                     bool
 }
 
-func TestPacing(t *testing.T) {
-	for _, test := range []struct {
-		name                     string
-		duration, commitDuration time.Duration
-		payloadBytes             int
-		isFull                   bool
-		minCount, maxCount       int
+func newTestPacer(getIdleRatio func() float64) *Pacer {
+	return NewPacer(Config{BlockInterval: 20 * millisecond, MaxBlockInterval: 250 * millisecond, GetIdleCPURatio: getIdleRatio})
+}
+
+// commitBlocks commits blockCount blocks from start on, one at a time, and returns the time of the next proposal.
+func (l load) commitBlocks(p *Pacer, start clock.Instant, blockCount int) clock.Instant {
+	now := start
+	for range blockCount {
+		arrivedBytes := int(float64(l.bytesPerSecond) * min(now.Sub(p.lastProposalAt), time.Second).Seconds())
+		p.RecordProposal(now, l.fixedBytes+arrivedBytes, l.isFull)
+		now = now.Add(l.commitDuration)
+		p.RecordCommit(now)
+		now = max(now, p.NextProposalTime())
+	}
+	return now
+}
+
+// measureInterval returns the time between blocks once the initial burst has ended.
+func (l load) measureInterval() time.Duration {
+	p := newTestPacer(func() float64 { return l.idleRatio })
+	start := l.commitBlocks(p, clock.Start.Add(time.Hour), 1000)
+	return l.commitBlocks(p, start, 1).Sub(start)
+}
+
+func TestIntervalFollowsTheLoad(t *testing.T) {
+	const quietRate, busyRate = quietBytesPerSecond, 16 * quietBytesPerSecond
+	for name, test := range map[string]struct {
+		load     load
+		expected time.Duration
 	}{
-		{"an idle ledger commits a burst at once", 10 * time.Millisecond, time.Millisecond, tokenPayloadBytes, false, 8, 10},
-		{"sustained load follows BlockInterval", 10 * time.Second, time.Millisecond, tokenPayloadBytes, false, 200, 210},
-		{"blocks of single orders take a fraction of it", 10 * time.Second, time.Millisecond, 100, false, 1600, 1680},
-		{"slow small blocks reach MaxBlockInterval", 10 * time.Second, 40 * time.Millisecond, tokenPayloadBytes, false, 40, 50},
-		{"a slow payload does not stretch the interval", 10 * time.Second, 40 * time.Millisecond, 3 << 20, false, 200, 210},
-		{"full blocks do not wait", time.Second, 10 * time.Millisecond, 100, true, 100, 100},
+		"dependent orders on an idle machine":   {load{idleRatio: 1, commitDuration: 2 * millisecond, fixedBytes: 100}, 2500 * time.Microsecond},
+		"independent orders on an idle machine": {load{idleRatio: 1, commitDuration: 2 * millisecond, bytesPerSecond: busyRate}, 20 * millisecond},
+		"a quiet ledger on a saturated machine": {load{idleRatio: saturatedIdleRatio, commitDuration: 40 * millisecond, fixedBytes: 100}, 250 * millisecond},
+		"a busy ledger on a saturated machine":  {load{idleRatio: saturatedIdleRatio, commitDuration: 40 * millisecond, bytesPerSecond: busyRate}, 125 * millisecond},
+		"the busiest ledger there":              {load{idleRatio: 0.01, commitDuration: 40 * millisecond, bytesPerSecond: 100 * busyRate}, 100 * millisecond},
+		"a quiet ledger on a busy machine": {
+			load{idleRatio: saturatedIdleRatio + 2*halvingIdleRatio, commitDuration: 10 * millisecond, bytesPerSecond: quietRate}, 62500 * time.Microsecond,
+		},
+		"fast commits beside other programs' load": {load{idleRatio: 0.01, commitDuration: 2 * millisecond, fixedBytes: 100}, 16 * millisecond},
+		"an unknown idle ratio":                    {load{commitDuration: 10 * millisecond, fixedBytes: 100}, 62500 * time.Microsecond},
+		"full blocks on a saturated machine":       {load{idleRatio: 0.01, commitDuration: 40 * millisecond, fixedBytes: 100, isFull: true}, 40 * millisecond},
 	} {
-		if count := countBlocks(test.duration, test.commitDuration, test.payloadBytes, test.isFull); count < test.minCount || count > test.maxCount {
-			t.Errorf("%s: block count is %d, expected %d to %d", test.name, count, test.minCount, test.maxCount)
+		if actual := test.load.measureInterval(); (actual - test.expected).Abs() > test.expected/100 {
+			t.Errorf("%s: the interval is %s, expected %s", name, actual, test.expected)
 		}
 	}
 }
 
-func TestSmallBlocksTakeAWholeTokenOnABusyMachine(t *testing.T) {
-	for idleRatio, expectedMilliseconds := range map[float64]int64{unskewedIdleRatio: 6, skewedIdleRatio: 70} {
-		p := NewPacer(Config{BlockInterval: 50 * time.Millisecond, MaxBlockInterval: 250 * time.Millisecond, GetIdleCPURatio: func() float64 { return idleRatio }})
-		p.RecordProposal(0, 100, false)
-		p.RecordCommit(0, 100)
-		if actual := p.NextProposalTime().Sub(0).Round(time.Millisecond).Milliseconds(); actual != expectedMilliseconds {
-			t.Errorf("with idle ratio %v, the next block is due after %d ms, expected %d", idleRatio, actual, expectedMilliseconds)
+func TestIdleLedgerCommitsABurstAtOnce(t *testing.T) {
+	const blockCount = 20
+	start, burst := clock.Start.Add(time.Hour), load{commitDuration: millisecond, fixedBytes: batchPayloadBytes}
+	duration := burst.commitBlocks(newTestPacer(func() float64 { return 1 }), start, blockCount).Sub(start)
+	if expected := blockCount * burst.commitDuration; duration != expected {
+		t.Errorf("%d blocks took %s, expected %s", blockCount, duration, expected)
+	}
+}
+
+func TestUncommittedBlockDelaysTheNextByAWholeInterval(t *testing.T) {
+	for commitDuration, expected := range map[time.Duration]time.Duration{2 * millisecond: 20 * millisecond, 100 * millisecond: 50 * millisecond} {
+		p := newTestPacer(func() float64 { return 1 })
+		now := load{commitDuration: commitDuration, fixedBytes: 100}.commitBlocks(p, clock.Start, 1000).Add(time.Hour)
+		p.RecordProposal(now, 100, false)
+		if actual := p.NextProposalTime().Sub(now).Round(millisecond); actual != expected {
+			t.Errorf("with commits of %s, the next block is due after %s, expected %s", commitDuration, actual, expected)
 		}
 	}
 }
 
-func TestSlowCommitsStretchTheIntervalOnlyWithoutIdleCPU(t *testing.T) {
-	config := Config{BlockInterval: 50 * time.Millisecond, MaxBlockInterval: 200 * time.Millisecond}
-	for idleRatio, expected := range map[float64]time.Duration{
-		1: config.BlockInterval, highIdleRatio: config.BlockInterval, (highIdleRatio + lowIdleRatio) / 2: 100 * time.Millisecond,
-		lowIdleRatio: config.MaxBlockInterval, 0: config.MaxBlockInterval,
-	} {
-		config.GetIdleCPURatio = func() float64 { return idleRatio }
-		p := Pacer{config: config, payloadBytes: skewPayloadBytes, overhead: 40 * time.Millisecond}
-		if interval := p.computeInterval().Round(time.Millisecond); interval != expected {
-			t.Errorf("with idle ratio %v, the interval is %s, expected %s", idleRatio, interval, expected)
+// The blocks of 40 equal ledgers use the CPU time that their transfers leave. The measured idle ratio lags as that of package sharedmachine does.
+func TestFeedbackThroughTheIdleRatioSettles(t *testing.T) {
+	const blockCPUSeconds, ledgerCount, coreCount, sampleInterval = 0.009, 40, 32, 500 * millisecond
+	for _, transferRatio := range []float64{0.05, 0.3, 0.6, 0.75} {
+		measuredRatio, now := 1.0, clock.Start
+		p := newTestPacer(func() float64 { return measuredRatio })
+		var previous, interval time.Duration
+		for range 30 {
+			start, blockCount := now, 0
+			for ; now.Sub(start) < sampleInterval; blockCount++ {
+				now = load{commitDuration: 15 * millisecond, bytesPerSecond: 1 << 20}.commitBlocks(p, now, 1)
+			}
+			previous, interval = interval, now.Sub(start)/time.Duration(blockCount)
+			measuredRatio = (measuredRatio + max(1-transferRatio-blockCPUSeconds*ledgerCount/coreCount/interval.Seconds(), 0)) / 2
 		}
-	}
-}
-
-func TestFastCommitsStretchTheIntervalOnlyInAMeasuredShortage(t *testing.T) {
-	config := Config{BlockInterval: 50 * time.Millisecond, MaxBlockInterval: 250 * time.Millisecond}
-	for idleRatio, expected := range map[float64]time.Duration{
-		highIdleRatio: config.BlockInterval, lowIdleRatio: 175 * time.Millisecond, 0: 64 * time.Millisecond,
-	} {
-		config.GetIdleCPURatio = func() float64 { return idleRatio }
-		p := Pacer{config: config, payloadBytes: skewPayloadBytes, overhead: 4 * time.Millisecond, commitDuration: 25 * time.Millisecond}
-		interval := p.computeInterval().Round(time.Millisecond)
-		if interval != expected {
-			t.Errorf("with idle ratio %v, the interval is %s, expected %s", idleRatio, interval, expected)
-		}
-	}
-}
-
-func TestSmallLedgersWaitLongerOnlyOnABusyMachine(t *testing.T) {
-	config := Config{BlockInterval: 50 * time.Millisecond, MaxBlockInterval: 250 * time.Millisecond}
-	for _, test := range []struct {
-		idleRatio                          float64
-		payloadBytes, expectedMilliseconds int
-	}{
-		{1, 100, 50},
-		{unskewedIdleRatio, 1 << 20, 50},
-		{skewedIdleRatio, 100, 70},
-		{skewedIdleRatio, skewPayloadBytes / 2, 59},
-		{skewedIdleRatio, 2 * skewPayloadBytes, 42},
-	} {
-		config.GetIdleCPURatio = func() float64 { return test.idleRatio }
-		p := Pacer{config: config, payloadBytes: test.payloadBytes}
-		interval := p.computeInterval().Round(time.Millisecond)
-		if int(interval.Milliseconds()) != test.expectedMilliseconds {
-			t.Errorf("%+v: the interval is %s", test, interval)
-		}
-	}
-}
-
-func TestIdleCPUShortensTheIntervalOfSmallerBlocks(t *testing.T) {
-	for _, test := range []struct {
-		idleRatio                          float64
-		payloadBytes, expectedMilliseconds int
-	}{
-		{1, tokenPayloadBytes, 20},
-		{1, largePayloadBytes / 2, 35},
-		{1, 2 * largePayloadBytes, 50},
-		{skewedIdleRatio, skewPayloadBytes, 50},
-	} {
-		p := NewPacer(Config{BlockInterval: 50 * time.Millisecond, MaxBlockInterval: 250 * time.Millisecond, GetIdleCPURatio: func() float64 { return test.idleRatio }})
-		p.payloadBytes = test.payloadBytes
-		p.RecordProposal(0, test.payloadBytes, false)
-		if interval := p.NextProposalTime().Sub(0).Round(time.Millisecond); int(interval.Milliseconds()) != test.expectedMilliseconds {
-			t.Errorf("%+v: the next block is due after %s", test, interval)
+		if (interval-previous).Abs() > interval/20 || measuredRatio < 0.15 {
+			t.Errorf("with a transfer ratio of %v, the interval went from %s to %s at an idle ratio of %.2f", transferRatio, previous, interval, measuredRatio)
 		}
 	}
 }

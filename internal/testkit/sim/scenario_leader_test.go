@@ -24,7 +24,7 @@ func runWhileBusyWithOptions(t *testing.T, name string, options Options, body fu
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
 		options := options.withPolicies(proof.DefaultPolicies())
-		options.Replica.MaxBlockInterval = options.Replica.BlockInterval // as on a machine with idle cores
+		options.Replica.BlockInterval, options.Replica.MaxBlockInterval = 50*time.Millisecond, 50*time.Millisecond
 		runScenario(t, options, func(s scenario) {
 			s.Client.startsAtLeaders = true
 			busy := &busyScenario{scenario: s}
