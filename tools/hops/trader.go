@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -18,6 +19,8 @@ import (
 
 // basketSize receipts share each order of the set-up, which makes their hops cheap.
 const basketSize = 500
+
+const shedRetryDelay = 250 * time.Millisecond
 
 // The lifetime outlasts a run, so that no window pays for pruning the orders of another.
 var orderOptions = client.Options{Lifetime: 30 * time.Minute}
@@ -88,6 +91,10 @@ func (t *trader) createReceipts(ctx context.Context, hopCount int) ([]receipt.St
 // moveStates updates states, and returns their views at destination.
 func (t *trader) moveStates(ctx context.Context, states []receipt.State, destination label.LedgerID) ([]message.ReceiptView, error) {
 	views, err := t.TransferReceipts(ctx, states, destination, orderOptions)
+	for errors.Is(err, client.ErrOverloaded) { // A shed order has had no effect.
+		time.Sleep(shedRetryDelay)
+		views, err = t.TransferReceipts(ctx, states, destination, orderOptions)
+	}
 	copy(states, driver.ListStates(views))
 	return views, err
 }
