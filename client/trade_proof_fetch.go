@@ -35,6 +35,9 @@ func (c *Client) fetchTradeProof(ctx context.Context, outcome *Outcome) (encoded
 	if event.Kind == message.EventRedeemed {
 		return c.fetchRedemptionProof(ctx, outcome)
 	}
+	if len(event.Inputs) == 0 {
+		return nil, fmt.Errorf("%w: the outcome of order %v lists no inputs", ErrDishonestLedger, id)
+	}
 	var sources label.Set
 	exportHeights := map[label.LedgerID]uint64{outcome.certified.Header.Ledger: outcome.certified.Header.Height}
 	for _, input := range event.Inputs {
@@ -43,8 +46,12 @@ func (c *Client) fetchTradeProof(ctx context.Context, outcome *Outcome) (encoded
 	}
 	request, states := &Request{ID: id}, map[receipt.Digest]receipt.State{}
 	destination := outcome.certified.Header.Ledger
-	for source := range sources.Subtract(label.NewSet(destination)).All() {
-		if c.fetchExport(ctx, destination, source, request, states) == nil {
+	for index, source := range append([]label.LedgerID{event.Inputs[0].Source}, sources.Members()...) {
+		switch {
+		case !sources.Contains(source):
+		case source == destination && index == 0: // The other sources' Exports may have only a part of the order.
+			_ = c.fetchSignedOrder(ctx, source, request) // collectSignatures reports the error.
+		case source != destination && c.fetchExport(ctx, destination, source, request, states) == nil:
 			sources.Remove(source)
 		}
 	}
@@ -83,17 +90,21 @@ func (c *Client) fetchTradeProof(ctx context.Context, outcome *Outcome) (encoded
 func (c *Client) fetchExport(ctx context.Context, destination, source label.LedgerID, request *Request, states map[receipt.Digest]receipt.State) error {
 	return c.Query(ctx, destination, api.QueryExport, slices.Concat(request.ID[:], []byte{byte(source)}), func(answer []byte) error {
 		export, err := message.ParseMessage(answer)
-		if err != nil || !export.Order.IsComplete() {
+		signed := message.Request{Kind: message.RequestOrder, Order: export.Order.Order, Signatures: export.Signatures}
+		if !export.Order.IsComplete() {
+			signed.Order = request.Order // The ID covers its signatures, and its inputs' digests the states.
+		}
+		if err != nil || len(signed.Order.Items) == 0 {
 			return fmt.Errorf("%w: a replica of ledger %d returned no complete order", ErrNotFound, destination)
 		}
-		err = c.addSignedOrder(request, source, &message.Request{Kind: message.RequestOrder, Order: export.Order.Order, Signatures: export.Signatures})
+		err = c.addSignedOrder(request, source, &signed)
 		if err != nil {
 			return err
 		}
 		for _, state := range export.States {
 			states[state.Digest()] = state
 		}
-		for _, input := range export.Order.Inputs {
+		for _, input := range signed.Order.Inputs {
 			if _, found := states[input.Digest]; input.Source == source && !found {
 				return fmt.Errorf("%w: the Export of ledger %d lacks the state of input %v", ErrNotFound, source, input.ID)
 			}

@@ -52,7 +52,11 @@ func TestPlantedBugs(t *testing.T) {
 		{"empty_backing_is_valid", "empty_backing", different + "|panic during", receiptDirectory + "backing.go", "if len(b) == 0 {", "if false {"},
 		{"any_ledger_disputes", "false_confirm_and_dispute", different, "faults/disputes.go", "candidate.PendingIssuers.Contains(dispute.Author) && ", ""},
 		{"split_output_needs_all_issuers", "silent_issuer_in_merge", different, "destination/settle.go", "pendingIssuers.Intersect(output.State.Backing.Issuers())", "pendingIssuers"},
-		{"abbreviated_return_counts", "abbreviated_return", different, "source/outcome.go", " && returned.Order.IsComplete()", ""},
+		// The other input stays OUTGOING without its open export, which holds its record.
+		{"abbreviated_return_counts", "abbreviated_return", "slice bounds out of range", "source/outcome.go", "len(export.getInputs()) == len(returned.States)", "len(export.getInputs()) >= len(returned.States)"},
+		{"parts_of_partial_return", "partial_exports", different, "block/send.go", " || !statement.Order.IsComplete()", ""},
+		{"partial_first_export", "partial_exports", different, "destination/messages.go", " && order.Items[0].Inputs[0].Source != author", ""},
+		{"export_without_first_item", "partial_exports", different, "destination/messages.go", " && order.Indexes[0] == 0 && order.Items[0].Inputs[0].Source != author", ""},
 		{"issuer_ignores_own_registry", "issuer_waits_for_own_registry", different, "state/cache.go", "header.Issuers.Intersect(label.NewSet(header.Destination))", "label.Set{}"},
 		{"dispute_without_probe", "probe_before_dispute", different, "issuer/dispute.go", "r.MaybeSendProbe(missing.source, parked.height, true)", ""},
 		{"backlog_causes_dispute", "backlog_restarts_silence_timeout", different, "issuer/dispute.go", "!r.isDeliveringBacklog(missing.source, parked.receivedAt, due)", "true"},

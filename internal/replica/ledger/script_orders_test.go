@@ -124,6 +124,15 @@ func (s *script) buildMessage(a *arguments) []byte {
 	if a.getBool("first-item-only") {
 		built.Order, states = order.selector.SelectItems([]int{0}), states[:1]
 	}
+	if items := a.getList("items"); len(items) > 0 { // Each item must have one input.
+		var indexes []int
+		states = nil
+		for _, item := range items {
+			indexes = append(indexes, int(a.parseInteger(item)))
+			states = append(states, order.states[indexes[len(indexes)-1]])
+		}
+		built.Order = order.selector.SelectItems(indexes)
+	}
 	if sources.IsEmpty() && (built.Kind == message.KindExport || built.Kind == message.KindRestore) {
 		sources.Add(author)
 	}

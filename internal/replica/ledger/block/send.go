@@ -58,11 +58,11 @@ func (c *Context) LoadLocalMessage(destination *Message) bool {
 	return true
 }
 
-// SendToIssuers urgently sends each of issuers the items of statement, whose order is complete, in which a state carries that
-// issuer's backing. For an order with one item, encodedOrder may replace the statement's Order and States. For a basket,
-// selector may have the hashes of its items.
+// SendToIssuers urgently sends each of issuers the items of statement in which a state carries that issuer's backing.
+// An order that has one item or is not complete goes to all, and encodedOrder may then replace the statement's Order
+// and States. For a basket, selector may have the hashes of its items.
 func (c *Context) SendToIssuers(issuers label.Set, statement *message.Message, encodedOrder []byte, selector *receipt.ItemSelector) {
-	if len(statement.Order.Items) == 1 {
+	if len(statement.Order.Items) == 1 || !statement.Order.IsComplete() {
 		for issuer := range issuers.All() {
 			c.SendStatement(issuer, statement, encodedOrder, true)
 		}

@@ -12,9 +12,12 @@ import (
 // maxExportBytes lets the evidence of any two Exports that other ledgers have saved fit in a request.
 const maxExportBytes = faults.MaxProvableStatementBytes / 2
 
-// IsCompleteExport reports whether export has all that its order's destination needs from its author.
+// IsCompleteExport reports whether export has all that its order's destination needs from its author. Only the source of the first input
+// must send every item. The others include the first, which names that source; the settlement checks that they omit none of their own.
 func IsCompleteExport(export *message.Message, author label.LedgerID) bool {
-	return export.Order.IsComplete() && export.Order.IsWholeFor(author) && len(export.Labels) == len(export.States) && len(export.States) == block.CountInputs(&export.Order.Order, author)
+	order := &export.Order
+	hasItems := order.IsComplete() || order.Header.NamesIssuers() && order.Indexes[0] == 0 && order.Items[0].Inputs[0].Source != author
+	return hasItems && order.IsWholeFor(author) && len(export.Labels) == len(export.States) && len(export.States) == block.CountInputs(&order.Order, author)
 }
 
 // HandleExport decides an order, or holds the Export until it can.
@@ -39,9 +42,9 @@ func (r *Rules) HandleExport(export *block.Message) {
 	}
 	if !order.hasExport() {
 		order.firstInput, order.firstSource, order.firstHeight = export.States[0].ID, export.Author, r.Block.Height
-		order.sources, order.isFast = export.Order.Sources(), export.Order.Header.Mode == receipt.ModeFast
-		order.requiredIssuers = r.SelectAwaitedIssuers(&export.Order.Order)
+		order.isFast, order.requiredIssuers = export.Order.Header.Mode == receipt.ModeFast, r.SelectAwaitedIssuers(&export.Order.Order)
 	}
+	order.sources = order.sources.Union(export.Order.Sources())
 	order.exportedBy.Add(export.Author)
 	if export.PrecedesConfirmation { // It may as well precede the Export, which then need not be held.
 		order.reservedBy.Add(export.Author)

@@ -74,6 +74,9 @@ func (r *Rules) loadExports(order *waitingOrder, arrived *block.Message) message
 			}
 		}
 	}
+	if index := slices.IndexFunc(s.exports, func(export *block.Message) bool { return export.Order.IsComplete() }); index > 0 {
+		s.exports[0], s.exports[index] = s.exports[index], s.exports[0]
+	}
 	return message.ReasonNone
 }
 

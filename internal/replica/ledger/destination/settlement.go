@@ -12,7 +12,7 @@ import (
 // settlement holds the order that the destination is deciding.
 type settlement struct {
 	orderID receipt.OrderID
-	// exports has one Export of each source.
+	// exports has one Export of each source. The first has every item.
 	exports []*block.Message
 	// states, labels, inputs and inputSlots are parallel to the order's inputs. The first two alias exports.
 	states     []receipt.State
@@ -36,8 +36,8 @@ type settlement struct {
 
 func (s *settlement) getOrder() *receipt.Order { return &s.exports[0].Order.Order }
 
-// collectInputs merges the states of the Exports in the order of the inputs.
-func (s *settlement) collectInputs() {
+// collectInputs merges the states of the Exports in the order of the inputs, and reports whether none is missing.
+func (s *settlement) collectInputs() bool {
 	for index, export := range s.exports {
 		s.nextInputs[export.Author].exportIndex, s.nextInputs[export.Author].stateIndex = uint16(index), 0
 	}
@@ -45,19 +45,25 @@ func (s *settlement) collectInputs() {
 	for _, input := range s.getOrder().Inputs {
 		next := &s.nextInputs[input.Source]
 		export := s.exports[next.exportIndex]
+		if int(next.stateIndex) == len(export.States) {
+			return false
+		}
 		exported := &export.States[next.stateIndex]
 		s.states, s.labels = append(s.states, *exported), append(s.labels, &export.Labels[next.stateIndex])
 		s.inputs = append(s.inputs, message.NewSettledInput(exported))
 		s.inputs[len(s.inputs)-1].SourceHeight = export.SenderHeight
 		next.stateIndex++
 	}
+	return true
 }
 
 // computeOutputs sets the states and labels of the outputs, and reports whether the order is valid.
 func (s *settlement) computeOutputs() bool {
 	order := s.getOrder()
-	s.collectInputs()
 	s.outputs, s.records = s.outputs[:0], s.records[:0]
+	if !s.collectInputs() {
+		return false
+	}
 	firstInput := 0
 	for itemIndex := range order.Items {
 		item, firstOutput := &order.Items[itemIndex], len(s.outputs)

@@ -19,6 +19,7 @@ type waitingOrder struct {
 	// firstHeight is the block that received the first Export. It is pinned while the record is stored.
 	firstHeight uint64
 
+	// sources may lack some until the source of the first input has exported.
 	sources, exportedBy label.Set
 	// requiredIssuers must all be in reservedBy before the order settles. A fast order may wait for
 	// optionalIssuers too, but is not refused for their sake.

@@ -15,7 +15,7 @@ import (
 // network of over 64 ledgers can reach it.
 const maxExportLabelEntries = 64 * receipt.MaxInputs
 
-// HandleOrder exports all of this source's inputs of an encoded order request, or none. selector may have the hashes of its items.
+// HandleOrder exports all of this source's inputs of an encoded order request, or none. selector has the hashes of a basket's items.
 func (r *Rules) HandleOrder(orderID *receipt.OrderID, encoded []byte, selector *receipt.ItemSelector) {
 	state.CheckStoredValue("order", r.request.Parse(encoded))
 	order := &r.request.Order
@@ -48,10 +48,27 @@ func (r *Rules) HandleOrder(orderID *receipt.OrderID, encoded []byte, selector *
 		Kind: message.KindExport, OrderID: *orderID, Order: receipt.PartialOrder{Order: *order},
 		States: r.states, Labels: r.labels, Signatures: r.selectSignatures(order, r.request.Signatures),
 	}
-	r.encodedOrder = export.Order.AppendWithStates(r.encodedOrder[:0], r.states)
-	r.SendStatement(destination, export, r.encodedOrder, true)
+	if len(order.Items) > 1 && order.Items[0].Inputs[0].Source != r.ID {
+		r.sendOwnItems(*export, *selector)
+	} else {
+		r.encodedOrder = export.Order.AppendWithStates(r.encodedOrder[:0], r.states)
+		r.SendStatement(destination, export, r.encodedOrder, true)
+	}
 	export.Labels = nil
 	r.SendToIssuers(block.CollectIssuers(r.states).Subtract(label.NewSet(destination)), export, r.encodedOrder, selector)
+}
+
+// sendOwnItems sends the destination export with only the first item and those of this source. The first item's source sends all.
+func (r *Rules) sendOwnItems(export message.Message, selector receipt.ItemSelector) {
+	indexes := make([]int, 1, 1+len(r.inputs))
+	for index := range r.inputs {
+		if item := r.inputs[index].Outgoing.Position.Item; item != indexes[len(indexes)-1] {
+			indexes = append(indexes, item)
+		}
+	}
+	selector.Order = &r.request.Order
+	export.Order = selector.SelectItems(indexes)
+	r.SendMessage(export.Order.Header.Destination, &export, true)
 }
 
 // checkOrder fills r.inputs and r.states with this source's inputs as they would be after the export.

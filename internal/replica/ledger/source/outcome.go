@@ -63,10 +63,10 @@ func (r *Rules) HandleDeferredReturn(key []byte) {
 }
 
 // findReturnedExport returns the open export that returned ends, or nil. As an issuer, this ledger also gets the
-// Returns of the order's other sources. An abbreviated Return could not be relayed to every issuer, so it ends nothing.
+// Returns of the order's other sources. One that lacks a state could not be relayed to every issuer, so it ends nothing.
 func (r *Rules) findReturnedExport(returned *block.Message) openExportRecord {
 	export := r.findOpenExport(&returned.OrderID, returned.Author)
-	isWhole := len(export.getInputs()) == len(returned.States)*openInputSize && returned.Order.IsComplete()
+	isWhole := len(export.getInputs()) == len(returned.States)*openInputSize
 	if !isWhole || slices.ContainsFunc(returned.States, func(input receipt.State) bool { return input.Controller != r.ID }) {
 		return nil
 	}
