@@ -65,10 +65,12 @@ type Endpoint struct {
 
 	senders             []sender // By peer, like queues.
 	advancedAt, nextDue clock.Instant
-	// extraHoldTime is set once a second, at rateTime, from the growth of DeliveriesSent beyond rateCount.
-	extraHoldTime time.Duration
-	rateTime      clock.Instant
-	rateCount     uint64
+	// extraHoldTime is set once a second, at rateTime, from the batches that were sent since the last time.
+	extraHoldTime    time.Duration
+	rateTime         clock.Instant
+	recentBatchCount int
+	commonLatency    commonLatency
+	retransmitBudget clock.TokenBucket
 	// outgoing and batchBytes are reused to encode each delivery.
 	outgoing   proof.Delivery
 	batchBytes []byte

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 const blockInterval = 50 * time.Millisecond
@@ -72,4 +73,32 @@ func BenchmarkHoldTime(b *testing.B) {
 			b.ReportMetric(float64(total.DeliveriesSent)/10, unit)
 		}
 	}
+}
+
+func TestOverloadOfQuietChannelsAddsLittleTraffic(t *testing.T) {
+	normal := newTestNetwork(t, 24, DefaultOptions()).runWorkload(30*time.Second, 20, getNoDelay)
+	overloaded := newTestNetwork(t, 24, DefaultOptions()).runWorkload(30*time.Second, 20, func(elapsed time.Duration) time.Duration {
+		return min(elapsed/2, 1500*time.Millisecond)
+	})
+	t.Logf("normal %+v, overloaded %+v", normal, overloaded)
+	if overloaded.DeliveriesSent > normal.DeliveriesSent*2 {
+		t.Fatal("a round trip of 3 s more than doubles the deliveries")
+	}
+}
+
+func TestSilentLeaderOfLargeNetworkIsBypassedWithinTheBudget(t *testing.T) {
+	const peerCount = 120
+	network := newTestNetwork(t, peerCount+1, DefaultOptions())
+	sender := network.ledgers[0]
+	network.isDropped = func(p packet) bool { return p.from == proof.ReplicaID{} }
+	sender.commitBlock(true, label.NewRangeSet(peerCount+1).Subtract(label.NewSet(0)).Members()...)
+	const duration = 3 * time.Second
+	network.runFor(duration)
+	for _, endpoint := range sender.endpoints {
+		if count, limit := endpoint.Counters.Retransmissions, uint64((retransmissionBurst+duration)/retransmissionCost); count > limit {
+			t.Errorf("replica %s retransmitted %d times in %v, limit is %d", endpoint.config.ID, count, duration, limit)
+		}
+	}
+	network.runFor(2 * time.Second)
+	network.expectDelivered()
 }

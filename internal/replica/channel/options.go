@@ -20,7 +20,7 @@ type Options struct {
 
 	// HoldTime is how long batches that no client waits for are held, so that
 	// they share a certificate and a wake-up. It grows to BusyHoldTime with the
-	// number of deliveries that the replica sends.
+	// number of batches that the ledger sends.
 	HoldTime, BusyHoldTime time.Duration
 	// AcknowledgeDelay is how long an acknowledgement waits, beyond the hold time, for a batch to carry it.
 	AcknowledgeDelay time.Duration

@@ -53,6 +53,7 @@ func (e *Endpoint) applyOutput(height uint64, output *BlockOutput) {
 	for id := len(e.peers); id < output.leafCount; id++ {
 		e.peers, e.leaves = append(e.peers, emptyPeer), append(e.leaves, emptyPeer.hashLeaf(label.LedgerID(id)))
 	}
+	e.recentBatchCount += len(output.batches)
 	for _, batch := range output.batches {
 		e.outboxes.addRecord(batch.peer, batch.record)
 	}

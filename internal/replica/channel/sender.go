@@ -9,17 +9,10 @@ import (
 )
 
 const (
-	// fallbackTimeouts is how many RetransmitTimeouts a replica keeps using the
-	// route of a retransmission that succeeded.
-	fallbackTimeouts = 8
 	// acknowledgementsPerWindow makes a receiver acknowledge before the sender's window is full.
 	acknowledgementsPerWindow = 8
-	// busyDeliveryRate is the number of deliveries per second at which BusyHoldTime applies.
-	busyDeliveryRate = 60
-	// maxTimeoutFactor bounds the growth of RetransmitTimeout with slow acknowledgements,
-	// and maxExtensions how often a partial acknowledgement restarts the timer.
-	maxTimeoutFactor = 4
-	maxExtensions    = 2
+	// busyBatchRate is the number of batches per second at which BusyHoldTime applies.
+	busyBatchRate = 60
 )
 
 // sender is the local state of the channel to one peer. The leader sends each
@@ -37,16 +30,18 @@ type sender struct {
 	retransmitTime clock.Instant
 	expectedCount  uint64
 	attemptCount   int
+	// attemptStart is when retransmitTime was set. That includes this replica's stagger.
+	attemptStart clock.Instant
+	stagger      time.Duration
 	// The timer started at timerStart, and was last set when timerCount batches were acknowledged.
 	timerStart     clock.Instant
 	timerCount     uint64
 	extensionCount int
 	// latency is a decaying maximum of the time until expectedCount was acknowledged.
 	latency time.Duration
-	// Until fallbackEnd, this replica sends as the leader does, to the receivers of its last retransmission.
-	fallbackEnd       clock.Instant
-	fallbackReceivers proof.SignerSet
-	peerView          uint64
+	// Until fallbackEnd, this replica sends as the leader does, on the route of its retransmissions.
+	fallbackEnd clock.Instant
+	peerView    uint64
 
 	// waitingSenders need an acknowledgement, no earlier than repeatTime.
 	waitingSenders proof.SignerSet
@@ -55,11 +50,12 @@ type sender struct {
 	receivedCount uint64
 }
 
+// getDueTime ignores retransmitTime.
 func (s *sender) getDueTime() clock.Instant {
 	if s.waitingSenders != 0 {
-		return min(s.sendTime, s.retransmitTime, s.repeatTime)
+		return min(s.sendTime, s.repeatTime)
 	}
-	return min(s.sendTime, s.retransmitTime)
+	return s.sendTime
 }
 
 // rewindTo makes the unacknowledged batches of peer unsent.
@@ -67,24 +63,28 @@ func (s *sender) rewindTo(peer *peerState) {
 	s.nextCount, s.nextBytes = peer.acknowledgedCount, peer.acknowledgedBytes
 }
 
-// getRank returns this replica's distance from the leader of the last commit.
-func (e *Endpoint) getRank() int {
-	return int(e.config.ID.Index+proof.ReplicaCount-proof.LeaderIndex(e.certified.Certificate.View)) % proof.ReplicaCount
+// hasLedLastCommit is isLeader as of the last commit.
+func (e *Endpoint) hasLedLastCommit() bool {
+	return e.config.ID.Index == proof.LeaderIndex(e.certified.Certificate.View)
 }
 
-func (e *Endpoint) updateHoldTime(now clock.Instant) {
-	if elapsed := now.Sub(e.rateTime); elapsed >= time.Second {
-		rate := min(time.Duration(e.Counters.DeliveriesSent-e.rateCount)*time.Second/elapsed, busyDeliveryRate)
-		e.extraHoldTime = max(e.options.BusyHoldTime-e.options.HoldTime, 0) * rate / busyDeliveryRate
-		e.rateTime, e.rateCount = now, e.Counters.DeliveriesSent
+// maybeUpdateRates counts batches and not deliveries, so that the followers know the leader's hold time.
+func (e *Endpoint) maybeUpdateRates(now clock.Instant) {
+	elapsed := now.Sub(e.rateTime)
+	if elapsed < time.Second {
+		return
 	}
+	rate := min(time.Duration(e.recentBatchCount)*time.Second/elapsed, busyBatchRate)
+	e.extraHoldTime = max(e.options.BusyHoldTime-e.options.HoldTime, 0) * rate / busyBatchRate
+	e.rateTime, e.recentBatchCount = now, 0
+	e.commonLatency.decay(elapsed)
 }
 
 func (e *Endpoint) updateSenders(now clock.Instant, isNewView bool) {
 	for len(e.senders) < len(e.peers) {
 		e.senders = append(e.senders, sender{sendTime: clock.Never, retransmitTime: clock.Never})
 	}
-	e.updateHoldTime(now)
+	e.maybeUpdateRates(now)
 	e.nextDue = clock.Never
 	for id := range e.peers {
 		peer, sender := &e.peers[id], &e.senders[id]
@@ -101,8 +101,8 @@ func (e *Endpoint) updateSenders(now clock.Instant, isNewView bool) {
 			e.queues[id].directSenders = 0
 		}
 		sender.receivedCount = peer.receivedCount
-		e.updateRetransmitTimer(now, peer, sender)
-		if e.getRank() != 0 && now >= sender.fallbackEnd {
+		e.updateRetransmitTimer(now, label.LedgerID(id))
+		if !e.hasLedLastCommit() && now >= sender.fallbackEnd {
 			sender.sendTime = clock.Never
 		} else {
 			e.updateSendTimer(now, peer, sender)
@@ -110,7 +110,7 @@ func (e *Endpoint) updateSenders(now clock.Instant, isNewView bool) {
 		if isNewView {
 			e.announceView(now, peer, sender)
 		}
-		e.nextDue = min(e.nextDue, sender.getDueTime())
+		e.nextDue = min(e.nextDue, sender.getDueTime(), e.getRetransmitTime(sender))
 	}
 }
 
@@ -118,7 +118,7 @@ func (e *Endpoint) updateSenders(now clock.Instant, isNewView bool) {
 // which replica to send to. One site can have the previous leaders of both ledgers, so each replica also sends an
 // acknowledgement to the peer's replica with its own index. Gossip has connected those two, and at least two such pairs are honest.
 func (e *Endpoint) announceView(now clock.Instant, peer *peerState, sender *sender) {
-	isLeader := e.getRank() == 0
+	isLeader := e.hasLedLastCommit()
 	if isLeader {
 		sender.sendTime = now
 	}
@@ -126,50 +126,6 @@ func (e *Endpoint) announceView(now clock.Instant, peer *peerState, sender *send
 		sender.repeatTime = now
 		sender.waitingSenders |= 1 << e.config.ID.Index
 	}
-}
-
-func (e *Endpoint) updateRetransmitTimer(now clock.Instant, peer *peerState, sender *sender) {
-	if sender.nextCount < peer.acknowledgedCount {
-		sender.rewindTo(peer)
-	}
-	if peer.acknowledgedCount >= sender.expectedCount {
-		// An acknowledgement of exactly the retransmitted batches suggests that only retransmissions
-		// arrive, so the fallback continues. A higher one shows that another route works.
-		if sender.attemptCount > 0 && peer.acknowledgedCount == sender.expectedCount {
-			sender.fallbackEnd = now.Add(fallbackTimeouts * e.options.RetransmitTimeout)
-		}
-		if sender.attemptCount > 0 {
-			sender.rewindTo(peer)
-		}
-		// latency ignores a delivery that took several attempts: its time measures an outage, and
-		// would delay the retransmissions after the link has recovered.
-		if sender.retransmitTime != clock.Never && sender.attemptCount <= 1 {
-			sender.latency = max(sender.latency*3/4, now.Sub(sender.timerStart)>>sender.attemptCount)
-		}
-		sender.attemptCount, sender.retransmitTime = 0, clock.Never
-	}
-	if sender.retransmitTime == clock.Never && peer.acknowledgedCount < peer.sentCount {
-		// Any progress satisfies the leader. A follower expects all current
-		// batches, so that a leader cannot delay them by sending slowly.
-		sender.expectedCount = peer.sentCount
-		if e.getRank() == 0 {
-			sender.expectedCount = peer.acknowledgedCount + 1
-		}
-		sender.timerStart, sender.extensionCount = now, 0
-		e.startRetransmitTimer(now, peer, sender)
-	}
-}
-
-// startRetransmitTimer staggers the replicas by rank, so that usually one retransmits.
-func (e *Endpoint) startRetransmitTimer(now clock.Instant, peer *peerState, sender *sender) {
-	base := e.options.RetransmitTimeout
-	timeout := base
-	if sender.attemptCount == 0 {
-		timeout = min(max(base+2*e.extraHoldTime, 2*sender.latency), maxTimeoutFactor*base)
-	} else if sender.attemptCount >= proof.ReplicaCount {
-		timeout = 2 * base
-	}
-	sender.retransmitTime, sender.timerCount = now.Add(timeout+base*time.Duration(e.getRank())/2), peer.acknowledgedCount
 }
 
 func (e *Endpoint) canSendBatches(peer *peerState, sender *sender) bool {
@@ -204,17 +160,20 @@ func (e *Endpoint) Advance(now clock.Instant) clock.Instant {
 		return e.nextDue
 	}
 	e.nextDue = clock.Never
+	var overdue []label.LedgerID
 	for index := range e.senders {
 		id, sender := label.LedgerID(index), &e.senders[index]
-		if now >= min(sender.sendTime, sender.retransmitTime) && !e.isOutboxCached(id) && e.config.IsExecuting() {
+		if now >= min(sender.sendTime, e.getRetransmitTime(sender)) && !e.isOutboxCached(id) && e.config.IsExecuting() {
 			e.awaitTables()
 			continue
 		}
 		if now >= sender.sendTime {
 			e.sendNewBatches(now, id)
 		}
-		if now >= sender.retransmitTime {
-			e.retransmitOldest(now, id)
+		if now >= e.getRetransmitTime(sender) && !e.maybeExtendTimer(now, id) {
+			overdue = append(overdue, id)
+		} else {
+			e.nextDue = min(e.nextDue, e.getRetransmitTime(sender))
 		}
 		if sender.waitingSenders != 0 && now >= sender.repeatTime {
 			e.sendFrame(id, sender.waitingSenders, e.encodeAcknowledgement(id))
@@ -222,6 +181,7 @@ func (e *Endpoint) Advance(now clock.Instant) clock.Instant {
 		}
 		e.nextDue = min(e.nextDue, sender.getDueTime())
 	}
+	e.retransmitOverdue(now, overdue)
 	return e.nextDue
 }
 
@@ -241,7 +201,7 @@ func (e *Endpoint) sendNewBatches(now clock.Instant, id label.LedgerID) {
 	peer, sender := &e.peers[id], &e.senders[id]
 	receivers := proof.SignerSet(1 << proof.LeaderIndex(peer.view))
 	if now < sender.fallbackEnd {
-		receivers = sender.fallbackReceivers
+		receivers = 1 << e.config.ID.Index
 	}
 	firstCount := sender.nextCount
 	for e.canSendBatches(peer, sender) {
@@ -254,26 +214,6 @@ func (e *Endpoint) sendNewBatches(now clock.Instant, id label.LedgerID) {
 	}
 	sender.reportedCount, sender.reportedBytes = peer.receivedCount, peer.receivedBytes
 	sender.sendTime = clock.Never
-}
-
-// retransmitOldest sends one delivery to two rotating receivers, which is enough
-// for them to replace a leader that is down.
-func (e *Endpoint) retransmitOldest(now clock.Instant, id label.LedgerID) {
-	peer, sender := &e.peers[id], &e.senders[id]
-	if peer.acknowledgedCount > sender.timerCount && sender.extensionCount < maxExtensions {
-		// The peer is slow and not cut off, so a retransmission would only add load.
-		sender.extensionCount++
-		e.startRetransmitTimer(now, peer, sender)
-		return
-	}
-	sender.attemptCount++
-	first := peer.view + uint64(sender.attemptCount+e.getRank())
-	sender.fallbackReceivers = 1<<proof.LeaderIndex(first) | 1<<proof.LeaderIndex(first+1)
-	var frame []byte
-	frame, sender.expectedCount, _ = e.encodeBatches(id, peer.acknowledgedCount)
-	e.sendFrame(id, sender.fallbackReceivers, frame)
-	e.Counters.Retransmissions++
-	e.startRetransmitTimer(now, peer, sender)
 }
 
 func (e *Endpoint) sendFrame(id label.LedgerID, receivers proof.SignerSet, frame []byte) {
