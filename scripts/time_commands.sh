@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # Times the commands and gateway endpoints three times on a temporary devnet,
-# with small inputs, a 500-hop history and RECEIPT_COUNT receipts of one owner.
-# Usage: scripts/time_commands.sh [RECEIPT_COUNT]. It needs tessera, curl and jq on PATH.
+# with small inputs, trade files, a history of HOP_COUNT hops and RECEIPT_COUNT receipts of one owner.
+# Usage: scripts/time_commands.sh [RECEIPT_COUNT [LEDGER_COUNT [HOP_COUNT]]]. It needs tessera, curl and jq on PATH.
 set -euo pipefail
-receipt_count=${1:-1000000}
+receipt_count=${1:-1000000} ledger_count=${2:-4} hop_count=${3:-500}
 work_directory=$(mktemp -d)
 cd "$work_directory"
 export TESSERA_DIR=$work_directory/devnet
@@ -28,14 +28,15 @@ post_issue() {
 }
 issue_copper() { tessera issue --ledger 0 --owner alice --kind copper/A --quantity 25t --warrant "$EPOCHREALTIME" --quiet; }
 
-tessera devnet up --ledgers 4 --detach >/dev/null
+tessera devnet up --ledgers "$ledger_count" --detach >/dev/null
 for name in alice bob; do tessera key create $name >/dev/null; done
-tessera gateway --listen 127.0.0.1:0 --json >gateway.json &
+tessera gateway --listen 127.0.0.1:0 --json >gateway.json 2>gateway.log &
 until [ -s gateway.json ]; do sleep 0.1; done
 url=$(jq -r .url gateway.json)
 token=$(cat "$TESSERA_DIR/gateway/token")
 id=$(issue_copper)
 
+time_command "version" "tessera version"
 time_command "issue" issue_copper
 time_command "transfer" "tessera transfer $id --to-ledger 1"
 order_id=$(awk 'NR == 1 { print $3 }' output)
@@ -64,15 +65,32 @@ time_endpoint "GET orders/ID" "orders/$order_id"
 for suffix in "" /history /proof; do time_endpoint "GET receipts/ID$suffix" "receipts/$id$suffix"; done
 for path in owners/alice/{holdings,events} keys network status incidents ledgers/0/exposure reconciliation; do time_endpoint "GET $path" "$path"; done
 
-for hop in $(seq 500); do call_api transfer --data "{\"receipts\": [\"$id\"], \"to_ledger\": $((hop % 4))}" >/dev/null; done
-time_command "history, 500 hops" "tessera history $id"
-time_endpoint "GET history, 500 hops" "receipts/$id/history?limit=10000"
+for hop in $(seq "$hop_count"); do call_api transfer --data "{\"receipts\": [\"$id\"], \"to_ledger\": $((hop % 4))}" >/dev/null; done
+time_command "history, $hop_count hops" "tessera history $id"
+time_endpoint "GET history, $hop_count hops" "receipts/$id/history?limit=10000"
 
-{
-  echo warrant,commodity,grade,quantity,unit,owner
-  seq -f 'W%.0f,zinc,A,25,t,bob' "$receipt_count"
-} >warrants.csv
-tessera import warrants.csv --ledger 3 >/dev/null 2>&1
+# import_warrants COUNT OWNER LEDGER issues new warrants.
+import_warrants() {
+  { echo warrant,commodity,grade,quantity,unit,owner; seq -f "W${prefix-${EPOCHREALTIME/[.,]/}-}%.0f,zinc,A,25,t,$2" "$1"; } >warrants.csv
+  tessera import warrants.csv --ledger "$3" 2>/dev/null
+}
+# post_trades COUNT BASKET_SIZE HOP_COUNT moves COUNT baskets of receipts.txt HOP_COUNT times each. The ids are numbers.
+post_trades() {
+  head -n $(($1 * $2)) receipts.txt | awk -v size="$2" '{ printf "%s%s", $0, NR % size ? ";" : "\n" }' | awk -v hops="$3" -v ledgers="$ledger_count" -v start="${EPOCHREALTIME:4:6}${EPOCHREALTIME: -6:3}" '
+    BEGIN { print "id,op,receipts,to_ledger" }
+    { for (hop = 0; hop < hops; hop++) printf "%s%06d,transfer,%s,%d\n", start + 1, ++count, $0, int(rand() * ledgers) }' >trades.csv
+  call_api batch --data-binary @trades.csv | tail -n 1 | jq --exit-status ".summary.SAVED == $1 * $3"
+}
+tessera key create carol >/dev/null
+time_command "import, 10 rows" "import_warrants 10 carol 1"
+import_warrants 10000 carol 2 >/dev/null
+tessera holdings --owner carol --json | jq -r '.receipts[].id' >receipts.txt
+for shape in "1 1 1" "100 1 1" "1 1 10" "500 10 2" "8 500 2"; do time_command "trade file, $shape" "post_trades $shape"; done
+time_endpoint "GET events, 10000" owners/carol/events
+
+started_at=$SECONDS
+prefix='' import_warrants "$receipt_count" bob 3 >/dev/null
+echo "import, large: $((SECONDS - started_at)) s"
 for name in "holdings --owner alice" "holdings --owner bob" "exposure 3" "exposure 3 --json" reconcile "holdings --owner bob --json"; do
   time_command "$name, large" "tessera $name"
 done
