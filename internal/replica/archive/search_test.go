@@ -176,3 +176,34 @@ func TestIndexKeysSelectTheirBlocks(t *testing.T) {
 		}
 	}
 }
+
+// partialIndex has lost the access to its older part.
+type partialIndex struct{ *archivetest.Store }
+
+func (s partialIndex) FindHeightsSince(key uint64, minTime int64) ([]uint64, error) {
+	return s.FindHeightsOfKeys([]uint64{key}, minTime)
+}
+
+func (s partialIndex) FindHeightsOfKeys(keys []uint64, minTime int64) ([]uint64, error) {
+	heights, _ := s.Store.FindHeightsOfKeys(keys, minTime)
+	return heights, storagetypes.ErrUnavailable
+}
+
+func TestPartialIndexProvesOnlyWhatItFinds(t *testing.T) {
+	settledID, request := newOrder("settled")
+	exportedID, _ := newOrder("exported")
+	store := partialIndex{new(archivetest.Store)}
+	store.AppendBlock(blockdata.Payload{Requests: [][]byte{request}}, newDecision(message.EventSettled, settledID), newDecision(message.EventExported, exportedID))
+	for id, expected := range map[receipt.OrderID]error{settledID: nil, exportedID: storagetypes.ErrUnavailable} {
+		errorByFunction := map[string]error{}
+		_, errorByFunction["SearchDecision"] = archive.SearchDecision(store, id)
+		_, errorByFunction["FindSettlementHeights"] = archive.FindSettlementHeights(store, []receipt.OrderID{id})
+		_, errorByFunction["FindRequest"] = archive.FindRequest(store, prooftest.Network, id)
+		_, errorByFunction["FindReferences"] = archive.FindReferences(store, prooftest.Network, []receipt.OrderID{id})
+		for function, err := range errorByFunction {
+			if !errors.Is(err, expected) {
+				t.Errorf("%s returned error %v, expected %v", function, err, expected)
+			}
+		}
+	}
+}

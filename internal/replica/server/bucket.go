@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/durable"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/common/objectstore"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/bucket"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
@@ -101,13 +103,16 @@ func (c Config) checkNoBucket(store *storage.Store) error {
 }
 
 // maybeCreateArchiveDirectory creates the directory of a file:// URL for its first use. Later, a missing one is an outage.
-// It runs beside the replica, since the volume may stall.
-func (c Config) maybeCreateArchiveDirectory(logger *slog.Logger) {
+func (c Config) maybeCreateArchiveDirectory(ctx context.Context, logger *slog.Logger) {
+	const maxStartDelay = 200 * time.Millisecond // The volume may stall.
 	location, err := objectstore.ParseLocation(c.ArchiveURL)
 	if err != nil || location.Directory == "" {
 		return
 	}
-	if err := durable.CreateDirectory(location.Directory); err != nil {
+	ctx, cancel := context.WithTimeout(ctx, maxStartDelay)
+	defer cancel()
+	_, err = timing.AwaitCall(ctx, func() (struct{}, error) { return struct{}{}, durable.CreateDirectory(location.Directory) })
+	if err != nil && ctx.Err() == nil {
 		logger.Error("the directory of archive_url cannot be created", "error", err)
 	}
 }

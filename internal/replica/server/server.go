@@ -222,7 +222,7 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	}
 	if remote != nil {
 		if !remote.GetStatus().IsKnown {
-			go config.maybeCreateArchiveDirectory(logger)
+			config.maybeCreateArchiveDirectory(ctx, logger)
 		}
 		remote.Start(func() { s.loop.submit(func(clock.Reading) {}) })
 	}

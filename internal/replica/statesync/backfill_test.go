@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
 
 // restartWithSegments gives the peers small segments, which they compact when their tasks run.
@@ -85,5 +86,25 @@ func TestHistoryIsCopyingUntilPeersDenyHavingIt(t *testing.T) {
 				return height == 0 && !isCopying
 			})
 		})
+	}
+}
+
+// unavailableStore has its old blocks in object storage that is down.
+type unavailableStore struct{ *storage.Store }
+
+func (unavailableStore) ReadEntry(uint64) (storagetypes.Entry, error) {
+	return storagetypes.Entry{}, storagetypes.ErrUnavailable
+}
+
+func TestPeersWithFailingBucketsDoNotDenyHavingTheHistory(t *testing.T) {
+	c := newCluster(t, 1)
+	for _, peer := range c.nodes[1:] {
+		peer.syncer = New(peer.index, unavailableStore{peer.store}, peer)
+	}
+	c.commitAndSnapshot(20)
+	syncer := c.nodes[0].syncer
+	c.runUntil(time.Minute, func() bool { return syncer.backfill.timeout == maxRequestTimeout })
+	if height, isCopying := syncer.GetMissingHistory(); height == 0 || !isCopying {
+		t.Fatalf("missing height is %d and isCopying is %t, expected a positive height and true", height, isCopying)
 	}
 }

@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"bytes"
 	"errors"
 	"testing"
 	"time"
@@ -76,5 +77,19 @@ func TestRecentBlocksAreBoundedByAgeAndSize(t *testing.T) {
 		if len(lookups.recent) != expectedCount {
 			t.Errorf("%d blocks with %d event bytes are cached, expected %d", len(lookups.recent), eventBytes, expectedCount)
 		}
+	}
+}
+
+func TestStalledSearchDelaysNoRecentOutcome(t *testing.T) {
+	state := &fakeState{Store: new(emptyArchive), blockTime: 1}
+	set, host, client := startWatch(state)
+	watchExpiredOrders(set, client, 100)
+	set.StartLookups()
+	searchCount := len(host.TakeTasks())
+	state.decisionHeight = 3
+	set.HandleWatches(client.Reply.Session, []*api.Watch{{Tag: 200, OrderId: bytes.Repeat([]byte{1}, len(receipt.OrderID{}))}})
+	set.StartLookups()
+	if lookupCount := len(host.TakeTasks()); searchCount == 0 || lookupCount != 1 {
+		t.Errorf("%d lookups started beside %d searches, expected 1 beside some", lookupCount, searchCount)
 	}
 }
