@@ -71,7 +71,7 @@ func TestBlocksAreFoundByTime(t *testing.T) {
 	r.growThrough(lastHeight)
 	for height := uint64(firstHeight); height <= lastHeight; height += 37 {
 		for _, offset := range []uint64{0, 1} {
-			r.caches = newCaches()
+			r.caches.files.Purge()
 			found, err := archive.FindHeightBefore(r.store, receipt.Timestamp(height*blockInterval+offset), lastHeight)
 			if err != nil || found != height-1+offset {
 				t.Fatalf("the block before the time of %d plus %d is %d, with error %v", height, offset, found, err)

@@ -46,6 +46,11 @@ func TestDamagedObjectGivesNoWrongAnswerAndIsRepaired(t *testing.T) {
 				if r.countFailures() == 0 {
 					t.Fatal("no read noticed the damage")
 				}
+				_, err := r.checkSuspects()
+				requireNoError(t, err)
+				if status := r.GetStatus(); r.countFailures() == 0 || status.DamagedBlocks+status.UnindexedBlocks == 0 {
+					t.Fatalf("before the repair, every read succeeds or status is %+v", status)
+				}
 				if count := r.copyFromPeers(name != "deleted"); count > 200 || (count == 0) != (kind[0] == "index") {
 					t.Fatalf("the repair copied %d blocks", count)
 				}
@@ -53,6 +58,24 @@ func TestDamagedObjectGivesNoWrongAnswerAndIsRepaired(t *testing.T) {
 				r.requireWholeHistory()
 			})
 		}
+	}
+}
+
+// The other shard is valid in itself, and has none of the keys.
+func TestShardCannotReplaceAnother(t *testing.T) {
+	t.Parallel()
+	r := newTestReplica(t, s3test.NewDirectoryStorage(t))
+	r.growThrough(4000)
+	first := r.root.Load().Runs[0]
+	if first.countShards() < 2 {
+		t.Fatalf("the first run is %+v, expected several shards", first)
+	}
+	for _, name := range r.objects.ListObjects(first.formatDirectory(1) + "/1") {
+		r.objects.WriteObject(path.Join(path.Dir(name), "0"+path.Base(name)[1:]), r.objects.ReadObject(name))
+	}
+	r.restart()
+	if r.countFailures() == 0 {
+		t.Fatal("no search read the shard")
 	}
 }
 
