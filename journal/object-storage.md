@@ -70,7 +70,7 @@ Every reader had assumed a disk. These needed a change:
 
 ## Measurements
 
-MEASUREMENTS
+See the commands in [benchmarking](../docs/benchmarking.md#age).
 
 ## Ten years
 
