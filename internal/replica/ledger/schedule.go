@@ -27,8 +27,8 @@ const (
 	largeOrderWeight = 4
 	// partitionBudgetPercent leaves a part of the budget to the serial phase, so that later inputs cannot starve its oldest ones.
 	partitionBudgetPercent = 75
-	// prefetchWindow is the number of inputs whose records are prefetched together.
-	prefetchWindow = 64
+	// prefetchWindow is the number of inputs whose records are prefetched together. Those of more would not fit in the first-level cache and TLB.
+	prefetchWindow = 16
 )
 
 // inputList holds the messages or the requests of a block. Its methods are safe for concurrent use with different ledgers.
