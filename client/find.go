@@ -40,8 +40,8 @@ type Receipt struct {
 	Ledger label.LedgerID
 	// Unavailable holds the ledgers that the call asked, and that did not answer in time.
 	Unavailable label.Set
-	// IsControllerUnverified reports that the record may be a forgery or a stale copy: the issuer that
-	// the ID names has not confirmed it, and one of Unavailable may hold the real receipt, or that ledger is not its issuer.
+	// IsControllerUnverified reports that the record may be a forgery or a stale copy: the issuer that the ID names has not
+	// registered it, and one of Unavailable may hold the real receipt, or it claims to be confirmed, or that ledger is not its issuer.
 	IsControllerUnverified bool
 	// ReclaimedAs holds the receipts by which issuers replaced this one after a retirement. If the
 	// record is live nevertheless, it is a copy that they will never confirm.
@@ -70,7 +70,7 @@ func isLater(view, other *message.ReceiptView) bool {
 // If the receipt was exported to a ledger that does not answer, a record elsewhere
 // needs its issuer's confirmation. Without that, FindReceipts waits for that ledger.
 func (c *Client) FindReceipts(ctx context.Context, ids ...receipt.ID) ([]Receipt, error) {
-	results, err := c.searchLedgers(ctx, ids, c.searchHomesAndPanel)
+	results, err := c.searchLedgers(ctx, ids, c.searchHomesAndPanel, c.searchAllLedgersAndHomes)
 	if err == nil {
 		err = c.checkCreations(ctx, results)
 	}
@@ -83,7 +83,7 @@ func (c *Client) FindReceipts(ctx context.Context, ids ...receipt.ID) ([]Receipt
 // LocateReceipts is FindReceipts without the other ledgers, and with only the taint that the
 // client knows, for callers such as those that build an order.
 func (c *Client) LocateReceipts(ctx context.Context, ids ...receipt.ID) ([]Receipt, error) {
-	return c.searchLedgers(ctx, ids, c.searchHomes)
+	return c.searchLedgers(ctx, ids, c.searchHomes, c.searchAllLedgers)
 }
 
 // LocateReceiptsAt is LocateReceipts without the search, for a caller that knows the ledger. A slot key selects its record, even a forgery.
@@ -101,8 +101,10 @@ func (c *Client) LocateReceiptsAt(ctx context.Context, ledger label.LedgerID, id
 	return found, err
 }
 
-// searchLedgers searches all ledgers for those of ids for which searchHomes has no result.
-func (c *Client) searchLedgers(ctx context.Context, ids []receipt.ID, searchHomes func(context.Context, []receipt.ID) []*Receipt) ([]Receipt, error) {
+// searchLedgers calls searchAll for those of ids for which searchHomes has no result.
+func (c *Client) searchLedgers(ctx context.Context, ids []receipt.ID, searchHomes func(context.Context, []receipt.ID) []*Receipt,
+	searchAll func(context.Context, []receipt.ID) ([]Receipt, error),
+) ([]Receipt, error) {
 	if !c.Network().HasOnlyHomeIDs() {
 		return c.searchAllLedgers(ctx, ids) // An earlier ID can name a ledger that has forged it.
 	}
@@ -120,7 +122,7 @@ func (c *Client) searchLedgers(ctx context.Context, ids []receipt.ID, searchHome
 	if len(missingIDs) == 0 {
 		return results, nil
 	}
-	searched, err := c.searchAllLedgers(ctx, missingIDs)
+	searched, err := searchAll(ctx, missingIDs)
 	if err != nil {
 		return nil, err
 	}

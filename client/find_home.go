@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +19,8 @@ import (
 const (
 	// maxHomeAttempts is how often a search starts at the home, while the receipt moves or its registration is in transit.
 	maxHomeAttempts = 6
+	// maxRegistrationAttempts leave 1.3 s for the registration of a confirmed record.
+	maxRegistrationAttempts = 8
 	// homeRetryDelay doubles with each attempt.
 	homeRetryDelay = 10 * time.Millisecond
 )
@@ -160,7 +163,7 @@ func (c *Client) searchHomesAndPanel(ctx context.Context, ids []receipt.ID) []*R
 		if found == nil {
 			continue
 		}
-		found.Unavailable = found.Unavailable.Union(unavailable.Subtract(label.NewSet(found.Ledger, ids[index].GetHome())))
+		found.Unavailable = found.Unavailable.Union(unavailable.Subtract(found.Label.Ledgers())) // AddTaint waits longer for those.
 		for _, answer := range answers {
 			if answer.ledger != found.Ledger && slices.ContainsFunc(answer.value[index], func(other Receipt) bool {
 				return isActive(other) && other.State.Backing.Contains(ids[index].GetHome())
@@ -170,6 +173,41 @@ func (c *Client) searchHomesAndPanel(ctx context.Context, ids []receipt.ID) []*R
 		}
 	}
 	return results
+}
+
+// searchAllLedgersAndHomes is searchAllLedgers, and also marks each confirmed record that its home does not register. Only
+// its controller claims that it is confirmed, and that no other ledger has a live record does not make it the real receipt.
+func (c *Client) searchAllLedgersAndHomes(ctx context.Context, ids []receipt.ID) ([]Receipt, error) {
+	results, err := c.searchAllLedgers(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	records := map[*homeSearch]*Receipt{}
+	for index := range results {
+		found, home := &results[index], ids[index].GetHome()
+		isHomeTrusted := c.listTrustedLedgers().Subtract(found.TaintedBy.Union(found.Label.DisputedBy)).Contains(home)
+		// markUnverified has checked a record with unavailable ledgers.
+		if isActive(*found) && found.Confirmed && !found.IsControllerUnverified && found.Unavailable.IsEmpty() && isHomeTrusted {
+			records[&homeSearch{id: ids[index]}] = found
+		}
+	}
+	for attempt := 0; len(records) > 0 && attempt < maxRegistrationAttempts && (attempt == 0 || timing.Sleep(ctx, homeRetryDelay<<(attempt-1))); attempt++ {
+		open := slices.Collect(maps.Keys(records))
+		c.readEntries(ctx, open)
+		c.followEntries(ctx, open)
+		maps.DeleteFunc(records, func(search *homeSearch, record *Receipt) bool {
+			isRegistered := matchesEntry(&record.ReceiptView, search.entry)
+			if !isRegistered && search.found != nil { // The receipt has moved since the search.
+				*record = *search.found
+				record.addMissingShares(record.State.Backing, c.keyring.RetiredLedgers(), label.Set{})
+			}
+			return isRegistered || search.found != nil
+		})
+	}
+	for _, record := range records {
+		record.IsControllerUnverified = true
+	}
+	return results, nil
 }
 
 // markUnverified sets IsControllerUnverified of the results of a search of all ledgers.

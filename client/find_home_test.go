@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -148,15 +151,14 @@ func TestPanelRevealsASecondCopyOfTheHome(t *testing.T) {
 	}
 }
 
-func TestSearchContactsFewLedgersAndShowsTheirEvidence(t *testing.T) {
-	t.Parallel()
-	network := startHomeNetwork(t, 3*panelSize)
-	c := network.client
+// requireTaintFromWitness searches a receipt while only the result of selectWitness has evidence against its controller.
+func (n *fakeNetwork) requireTaintFromWitness(t *testing.T, selectWitness func(labelLedgers label.Set) label.LedgerID) {
+	c := n.client
 	c.activeGracePeriod, c.recordGracePeriod = hangTimeout, hangTimeout
-	view := network.newConfirmedView(1, sourceLedger, destinationLedger)
+	view := n.newConfirmedView(1, sourceLedger, destinationLedger)
 	declaration := proof.Declaration{Network: c.Network(), Ledger: destinationLedger, Reason: "test"}
-	declaration.Sign(network.authority)
-	witness, script := c.listPanel().Subtract(view.Label.Ledgers()).First(), newHomeScript(label.Set{}, view, view)
+	declaration.Sign(n.authority)
+	witness, script := selectWitness(view.Label.Ledgers()), newHomeScript(label.Set{}, view, view)
 	script.exchange = func(replica proof.ReplicaID, _ *api.RequestBatch, response *api.ResponseBatch) error {
 		if replica.Ledger == witness {
 			response.FaultyLedgers = []byte{byte(destinationLedger)}
@@ -166,11 +168,18 @@ func TestSearchContactsFewLedgersAndShowsTheirEvidence(t *testing.T) {
 	script.query = func(proof.ReplicaID, *api.Query) []byte {
 		return encodeQuery(auditquery.Fault{Kind: declaration.RequestKind(), Payload: declaration.AppendTo(nil)})
 	}
-	network.setScript(script)
+	n.setScript(script)
 	c.RefreshManifest(newContext(t, hangTimeout))
-	if found := network.findVerifiedReceipt(t); found.TaintedBy != label.NewSet(destinationLedger) {
+	if found := n.findVerifiedReceipt(t); found.TaintedBy != label.NewSet(destinationLedger) {
 		t.Errorf("receipt is tainted by %v, expected %d", found.TaintedBy, destinationLedger)
 	}
+}
+
+func TestSearchContactsFewLedgersAndShowsTheirEvidence(t *testing.T) {
+	t.Parallel()
+	network := startHomeNetwork(t, 3*panelSize)
+	c := network.client
+	network.requireTaintFromWitness(t, func(labelLedgers label.Set) label.LedgerID { return c.listPanel().Subtract(labelLedgers).First() })
 	if count := len(c.listSessions()); count > panelSize+2 {
 		t.Errorf("the client has connected to %d ledgers, expected at most %d", count, panelSize+2)
 	}
@@ -198,4 +207,78 @@ func TestSearchDoesNotAwaitASilentLedger(t *testing.T) {
 	if found := network.findVerifiedReceipt(t); !found.Unavailable.Contains(thirdLedger) {
 		t.Fatalf("unavailable ledgers are %v, expected %d", found.Unavailable, thirdLedger)
 	}
+}
+
+func TestConfirmedForgeryDoesNotPassWhileAllLedgersAnswer(t *testing.T) {
+	for name, editScript := range map[string]func(script *fakeScript, forgery *message.ReceiptView){
+		"changed owner":           func(_ *fakeScript, forgery *message.ReceiptView) { forgery.State.Owner[0]++ },
+		"unregistered version":    func(_ *fakeScript, forgery *message.ReceiptView) { forgery.State.Version++ },
+		"copy of a spent receipt": func(script *fakeScript, _ *message.ReceiptView) { script.entry = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := startHomeNetwork(t, 3)
+			network.client.activeGracePeriod, network.client.recordGracePeriod = hangTimeout, hangTimeout
+			forgery := network.newConfirmedView(1, sourceLedger, destinationLedger)
+			script := newHomeScript(label.Set{}, network.newConfirmedView(1, sourceLedger, destinationLedger), forgery)
+			editScript(&script, forgery)
+			network.setScript(script)
+			found, err := network.client.FindReceipts(newContext(t, hangTimeout), homeID)
+			if err != nil || !found[0].IsControllerUnverified || !found[0].Unavailable.IsEmpty() {
+				t.Fatalf("result is %+v with error %v, expected an unverified record and no unavailable ledger", found, err)
+			}
+		})
+	}
+}
+
+func TestSearchIsRepeatedIfTheHomeHasALaterVersion(t *testing.T) {
+	t.Parallel()
+	network := startHomeNetwork(t, 3)
+	network.client.activeGracePeriod, network.client.recordGracePeriod = hangTimeout, hangTimeout
+	stale, current := network.newConfirmedView(1, sourceLedger, destinationLedger), network.newConfirmedView(2, sourceLedger, destinationLedger)
+	script := newHomeScript(label.Set{}, current, stale)
+	read := script.read
+	var readCounts [proof.ReplicaCount]atomic.Int32
+	script.read = func(replica proof.ReplicaID, id receipt.ID) *message.ReceiptView {
+		// The first three reads are those of the search at the home, of the panel and of the search of all ledgers.
+		if replica.Ledger == destinationLedger && readCounts[replica.Index].Add(1) > 3 {
+			return current
+		}
+		return read(replica, id)
+	}
+	network.setScript(script)
+	found, err := network.client.FindReceipts(newContext(t, hangTimeout), homeID)
+	if err != nil || found[0].IsControllerUnverified || found[0].State.Version != 2 {
+		t.Fatalf("result is %+v with error %v, expected the verified version 2", found, err)
+	}
+}
+
+func TestLedgerOfTheLabelMayAnswerAfterThePanelsGracePeriod(t *testing.T) {
+	t.Parallel()
+	network := startHomeNetwork(t, 3)
+	c := network.client
+	c.activeGracePeriod, c.recordGracePeriod = 0, hangTimeout
+	view := network.newConfirmedView(1, sourceLedger, destinationLedger)
+	view.Label.AddEdge(thirdLedger, destinationLedger)
+	script := newHomeScript(label.Set{}, view, view)
+	script.exchange = func(replica proof.ReplicaID, _ *api.RequestBatch, _ *api.ResponseBatch) error {
+		if replica.Ledger == thirdLedger {
+			time.Sleep(activeGracePeriod)
+		}
+		return nil
+	}
+	network.setScript(script)
+	found, err := c.FindReceipts(newContext(t, hangTimeout), homeID)
+	if err != nil || found[0].IsTaintUnverified || !found[0].Unavailable.IsEmpty() {
+		t.Fatalf("result is %+v with error %v, expected a verified taint and no unavailable ledger", found, err)
+	}
+}
+
+func TestSearchShowsEvidenceOfALedgerOutsideThePanel(t *testing.T) {
+	knownbug.ExpectFailure(t, `tainted by \{\}, expected`, func(t *testing.T) {
+		network := startHomeNetwork(t, 2*panelSize)
+		network.requireTaintFromWitness(t, func(labelLedgers label.Set) label.LedgerID {
+			return label.NewRangeSet(2 * panelSize).Subtract(network.client.listPanel().Union(labelLedgers)).First()
+		})
+	})
 }

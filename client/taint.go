@@ -8,6 +8,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 // A faulty controller can omit its own taint from a read, so the client completes it.
@@ -40,7 +41,8 @@ func (c *Client) AddTaint(ctx context.Context, records []Receipt) error {
 	unreported, err := c.verifyViews(ctx, views)
 	for index := range records {
 		if record := &records[index]; record.Status.IsLive() {
-			missing := unavailable.Union(unreported.Intersect(record.Label.Ledgers()))
+			// A ledger of the label has longer to report than the panel.
+			missing := unavailable.Subtract(record.Label.Ledgers()).Union(unreported.Intersect(record.Label.Ledgers()))
 			record.Unavailable = record.Unavailable.Union(missing.Subtract(label.NewSet(record.Ledger)))
 			record.IsTaintUnverified = record.IsTaintUnverified || record.Unavailable.Intersect(c.listTrustedLedgers()).Intersects(record.Label.Ledgers())
 		}
@@ -98,6 +100,16 @@ func (c *Client) ListFaultyLedgers(ctx context.Context) label.Set {
 		<-responses
 	}
 	return c.faults.getProvenFaults()
+}
+
+// ListAccusations returns the evidence and the declarations that the client has verified so far, one per faulty ledger. It sends nothing.
+func (c *Client) ListAccusations() (accusations []proof.Accusation) {
+	for accused := range c.faults.getProvenFaults().All() {
+		if accusation := c.faults.getAccusation(accused); accusation != nil {
+			accusations = append(accusations, accusation)
+		}
+	}
+	return accusations
 }
 
 // addTaint adds to view.TaintedBy the proven faults that its label names.

@@ -130,7 +130,8 @@ func decodeResponse(content []byte, recorded *call) error {
 		}
 		return fmt.Errorf("%s: %s", decoded.Error.Code, decoded.Error.Message)
 	}
-	if recorded.Kind == callFind && decoded.IsControllerUnverified && decoded.Unavailable.IsEmpty() {
+	// A confirmed record has the mark while its registration is delayed.
+	if recorded.Kind == callFind && decoded.IsControllerUnverified && decoded.Unavailable.IsEmpty() && (decoded.Status != "ACTIVE" || !decoded.Confirmed) {
 		return fmt.Errorf("%w: controller_unverified is %t with unavailable_ledgers %v", errMalformedResponse, decoded.IsControllerUnverified, decoded.Unavailable)
 	}
 	if decoded.Outcome != "" {

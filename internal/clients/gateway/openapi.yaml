@@ -875,7 +875,7 @@ components:
         taint_unverified: {type: boolean, description: "A ledger of the label did not answer, or only the controller did, so tainted_by may be incomplete."}
         controller_unverified:
           type: boolean
-          description: Set if this record, or an input of its order, may be forged. The issuer that the ID names has not confirmed it, and the real receipt may be at a ledger that did not answer.
+          description: Set if this record, or an input of its order, may be forged. The issuer that the ID names has not registered it, and it claims to be confirmed or the real receipt may be at a ledger that did not answer.
         unavailable_ledgers: {$ref: "#/components/schemas/Ledgers", description: "The ledgers that were asked and did not answer. Without one of the two marks, the receipt does not depend on them."}
         moved_to: {$ref: "#/components/schemas/Ledger"}
         open_order_id: {$ref: "#/components/schemas/OrderID"}

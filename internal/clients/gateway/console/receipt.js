@@ -72,7 +72,13 @@ function createSearchNotice({
   unavailable_ledgers: unavailable,
 }) {
   if (!unavailable) {
-    return isUnverified ? createNotice("This record is forged.", "bad", "The ledger that its ID names is not among its issuers.") : "";
+    return isUnverified
+      ? createNotice(
+          "Unverified: the ledger that this ID names has not registered this record.",
+          "bad",
+          "It is forged, unless an order is in progress.",
+        )
+      : "";
   }
   if (isUnverified) {
     return createNotice(
