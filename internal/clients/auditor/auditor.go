@@ -146,6 +146,7 @@ func Run(ctx context.Context, connection *client.Client, options Options, logger
 		group.Go(func() { a.runCheckpoints(running, connection.Network()) })
 	}
 	group.Go(func() { a.investigateBrokenPaths(running) })
+	group.Go(func() { a.submitter.relayAccusations(running, connection.ListAccusations) })
 	for ledgerCount := 0; running.Err() == nil; timing.Sleep(running, manifestInterval) {
 		for ; ledgerCount < len(connection.Manifest().Ledgers); ledgerCount++ {
 			f := newFollower(a, label.LedgerID(ledgerCount), factory)

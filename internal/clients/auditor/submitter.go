@@ -15,6 +15,9 @@ import (
 // resubmissionInterval is the period at which evidence goes to ledgers that have not committed it.
 const resubmissionInterval = 3 * time.Second
 
+// relayInterval is the period at which an auditor looks for accusations that a ledger has reported to its client.
+const relayInterval = 250 * time.Millisecond
+
 // submitter gets evidence committed. It is safe for concurrent use.
 type submitter struct {
 	// submitToAll makes one attempt at every ledger but the accused one. It fails if none commits.
@@ -28,6 +31,20 @@ type submitter struct {
 func (s *submitter) isAccused(ledger label.LedgerID) bool {
 	_, found := s.accused.Load(ledger)
 	return found
+}
+
+// relayAccusations submits each result of listAccusations to all ledgers, until ctx ends. A ledger that is
+// cut off cannot forward its evidence, and most clients do not ask it. An auditor is connected to all.
+func (s *submitter) relayAccusations(ctx context.Context, listAccusations func() []proof.Accusation) {
+	relay := &submitter{submitToAll: s.submitToAll, logger: s.logger} // s.accused has only the auditor's own findings.
+	defer relay.submissions.Wait()
+	for timing.Sleep(ctx, relayInterval) {
+		for _, accusation := range listAccusations() {
+			if !s.isAccused(accusation.Accused()) {
+				relay.submitEvidence(ctx, accusation)
+			}
+		}
+	}
 }
 
 // submitEvidence submits the first evidence against a ledger in the background,
