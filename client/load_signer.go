@@ -26,7 +26,7 @@ func loadSigner(profile identity.Profile, publicKey receipt.PublicKey) (Signer, 
 	remoteKeys, remoteError := profile.ListRemoteKeys()
 	for _, remote := range remoteKeys {
 		if remote.PublicKey == publicKey {
-			return NewRemoteSigner(publicKey, commandsigner.New(remote.Command, remote.Timeout).SignDigest), nil
+			return NewRemoteSigner(publicKey, commandsigner.New(remote.Command, profile.Directory, remote.Timeout).SignDigest), nil
 		}
 	}
 	accounts, accountError := profile.ListAccounts()

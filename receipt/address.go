@@ -67,6 +67,14 @@ func ParseAddress(text string) (Address, error) {
 	return Address(key), nil
 }
 
+// ValidateSingle is Validate for a key that cannot be an account: that of an operator, the authority, a replica, a certificate or a remote signer.
+func (k PublicKey) ValidateSingle() error {
+	if k.IsAccount() {
+		return fmt.Errorf("%w %v: it is an account, expected a single key", ErrInvalidKey, k)
+	}
+	return k.Validate()
+}
+
 // Validate rejects a key for which nobody, or everybody, can sign. Clients call
 // it before they give anything to k. Ledgers do not, so old blocks stay valid. It accepts the key of an account.
 func (k PublicKey) Validate() error {

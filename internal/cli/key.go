@@ -52,5 +52,5 @@ func parseValidKey(text string) (receipt.PublicKey, error) {
 	if err != nil {
 		return publicKey, err
 	}
-	return publicKey, publicKey.Validate()
+	return publicKey, publicKey.ValidateSingle()
 }

@@ -27,7 +27,7 @@ func newRemoteKeyCommand(env *environment) *cobra.Command {
 		Example: "  tessera key add-remote dealer $PUBLIC_KEY -- /usr/local/bin/hsm-sign --label dealer",
 	}
 	command.Long = command.Short + ".\nPUBLIC_KEY is an address or hexadecimal. COMMAND reads 32 bytes from standard input, and writes their Ed25519\n" +
-		"signature as 64 bytes, hexadecimal or Base64. It runs once now, as a test."
+		"signature as 64 bytes, hexadecimal or Base64. It runs in the profile directory, and once now as a test."
 	timeout := command.Flags().Duration("signer-timeout", defaultSignerTimeout, "how long one signature may take")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		key := identity.RemoteKey{Contact: identity.Contact{Name: arguments[0]}, Command: arguments[2:], Timeout: *timeout}
@@ -42,11 +42,11 @@ func newRemoteKeyCommand(env *environment) *cobra.Command {
 		// An absolute path means the same program in every working directory and with every PATH.
 		program, lookupError := exec.LookPath(key.Command[0])
 		program, pathError := filepath.Abs(program)
-		if err := cmp.Or(key.PublicKey.Validate(), lookupError, pathError); err != nil {
+		if err := cmp.Or(key.PublicKey.ValidateSingle(), lookupError, pathError); err != nil {
 			return err
 		}
 		key.Command[0] = program
-		signer := client.NewRemoteSigner(key.PublicKey, commandsigner.New(key.Command, key.Timeout).SignDigest)
+		signer := client.NewRemoteSigner(key.PublicKey, commandsigner.New(key.Command, env.getProfile().Directory, key.Timeout).SignDigest)
 		if _, err := client.SignDigest(command.Context(), signer, sha256.Sum256([]byte("tessera/signer-test\x00"+rand.Text()))); err != nil {
 			return fmt.Errorf("the key is not added, because a test signature failed: %w", err)
 		}

@@ -94,7 +94,7 @@ func (c *keyCache) loadKeys(profile identity.Profile) error {
 		}
 		remoteKeys, remoteError := profile.ListRemoteKeys()
 		for _, remote := range remoteKeys {
-			signer := client.NewRemoteSigner(remote.PublicKey, commandsigner.New(remote.Command, remote.Timeout).SignDigest)
+			signer := client.NewRemoteSigner(remote.PublicKey, commandsigner.New(remote.Command, profile.Directory, remote.Timeout).SignDigest)
 			c.signers.LoadOrStore(remote.PublicKey, func() client.Signer { return signer })
 		}
 		c.hasLoadedKeys.Store(true)

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os/exec"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -27,14 +28,15 @@ const (
 // Signer runs one command for each signature. It is safe for concurrent use.
 type Signer struct {
 	command   []string
+	directory string
 	timeout   time.Duration
 	slots     chan struct{}
 	lastStart atomic.Pointer[time.Time]
 }
 
-// New takes a program with its arguments, and the time after which a call kills it.
-func New(command []string, timeout time.Duration) *Signer {
-	signer := &Signer{command: command, timeout: timeout, slots: make(chan struct{}, maxProcesses)}
+// New takes a program with its arguments, its working directory, and the time after which a call kills it and its children.
+func New(command []string, directory string, timeout time.Duration) *Signer {
+	signer := &Signer{command: command, directory: directory, timeout: timeout, slots: make(chan struct{}, maxProcesses)}
 	signer.lastStart.Store(new(time.Now()))
 	return signer
 }
@@ -50,6 +52,9 @@ func (s *Signer) SignDigest(ctx context.Context, digest [32]byte) (signature [64
 	var stdout, stderr truncatingWriter
 	process := exec.CommandContext(ctx, s.command[0], s.command[1:]...)
 	process.Stdin, process.Stdout, process.Stderr, process.WaitDelay = bytes.NewReader(digest[:]), &stdout, &stderr, pipeTimeout
+	// A session, unlike a process group alone, makes a prompt on the terminal fail instead of stopping the command.
+	process.Dir, process.SysProcAttr = s.directory, &syscall.SysProcAttr{Setsid: true}
+	process.Cancel = func() error { return syscall.Kill(-process.Process.Pid, syscall.SIGKILL) }
 	err := process.Run()
 	switch {
 	case process.ProcessState != nil && process.ProcessState.Success():

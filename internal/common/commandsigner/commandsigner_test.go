@@ -4,14 +4,18 @@ package commandsigner
 
 import (
 	"context"
+	"io"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 )
 
 func newShellSigner(script string, timeout time.Duration) *Signer {
-	return New([]string{"sh", "-c", script}, timeout)
+	return New([]string{"sh", "-c", script}, "", timeout)
 }
 
 func TestEveryOutputFormIsAccepted(t *testing.T) {
@@ -30,7 +34,7 @@ func TestFailuresNameTheirCause(t *testing.T) {
 		"wrote 32 bytes":                   newShellSigner("cat", time.Minute),
 		"wrote 512 bytes":                  newShellSigner("head -c 100000 /dev/zero", time.Minute),
 		"timeout of 10ms":                  newShellSigner("exec sleep 600", 10*time.Millisecond),
-		"no such file":                     New([]string{"/nonexistent/signer"}, time.Minute),
+		"no such file":                     New([]string{"/nonexistent/signer"}, "", time.Minute),
 	} {
 		if _, err := signer.SignDigest(t.Context(), [32]byte{}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
@@ -53,4 +57,24 @@ func TestStalledSignerFailsTheCallsThatWait(t *testing.T) {
 	}
 	cancel()
 	group.Wait()
+}
+
+func TestTimeoutKillsTheChildrenOfTheCommand(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "pipe")
+	if err := syscall.Mkfifo(path, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() {
+		_, _ = newShellSigner("(sleep 20; echo survived) > "+path+"; true", time.Hour).SignDigest(ctx, [32]byte{})
+	}()
+	pipe, err := os.Open(path) // It returns once the child runs.
+	cancel()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer pipe.Close()
+	if output, err := io.ReadAll(pipe); err != nil || len(output) > 0 {
+		t.Errorf("the child wrote %q with error %v, expected it to be killed", output, err)
+	}
 }

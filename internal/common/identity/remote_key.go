@@ -1,13 +1,16 @@
 package identity
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/durable"
@@ -46,7 +49,7 @@ func (p Profile) LoadRemoteKey(name string) (RemoteKey, error) {
 		return RemoteKey{}, err
 	}
 	var file remoteKeyFile
-	err = readJSONFile(path, &file)
+	err = cmp.Or(checkFileIsTrusted(path), readJSONFile(path, &file))
 	if errors.Is(err, fs.ErrNotExist) {
 		return RemoteKey{}, fmt.Errorf("%w: profile %s has no key named %q", ErrKeyNotFound, p.Directory, name)
 	} else if err != nil {
@@ -57,6 +60,20 @@ func (p Profile) LoadRemoteKey(name string) (RemoteKey, error) {
 		return RemoteKey{}, fmt.Errorf(`%w: %s: expected an address, a command and a positive timeout such as "10s"`, ErrInvalidFile, path)
 	}
 	return RemoteKey{Contact{name, file.Address.PublicKey()}, file.Command, timeout}, nil
+}
+
+// checkFileIsTrusted fails if a user other than this one and root can have written the file, whose command would run as this user.
+func checkFileIsTrusted(path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	userID := int(info.Sys().(*syscall.Stat_t).Uid)
+	if userID != 0 && userID != os.Geteuid() || info.Mode()&0o022 != 0 {
+		return fmt.Errorf("%w: %s names a command and has owner %d and mode %04o, expected owner %d or root and no write permission for others",
+			ErrInvalidFile, path, userID, info.Mode().Perm(), os.Geteuid())
+	}
+	return nil
 }
 
 // GetRemoteKeyPath returns the path of the remote key called name.
