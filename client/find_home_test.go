@@ -282,3 +282,30 @@ func TestSearchShowsEvidenceOfALedgerOutsideThePanel(t *testing.T) {
 		})
 	})
 }
+
+func TestUpgradedNetworkMarksAForgeryWhileAllLedgersAnswer(t *testing.T) {
+	knownbug.ExpectFailure(t, "expected an unverified record", func(t *testing.T) {
+		network := startFakeNetwork(t)
+		network.client.activeGracePeriod, network.client.recordGracePeriod = hangTimeout, hangTimeout
+		network.setScript(newHomeScript(label.Set{}, network.newConfirmedView(1, sourceLedger, destinationLedger), network.newConfirmedView(2, sourceLedger, destinationLedger)))
+		found, err := network.client.FindReceipts(newContext(t, hangTimeout), homeID)
+		requireNoError(t, err)
+		if !found[0].IsControllerUnverified {
+			t.Fatalf("result is %+v, expected an unverified record", found)
+		}
+	})
+}
+
+func TestUnrelatedOutageLeavesAnOldIDVerified(t *testing.T) {
+	knownbug.ExpectFailure(t, "expected a verified record", func(t *testing.T) {
+		network := startFakeNetwork(t)
+		view := network.newConfirmedView(1, sourceLedger, destinationLedger)
+		view.State.ID = homeID.ReplaceHome(200)
+		network.setScript(newHomeScript(label.NewSet(thirdLedger), view, view))
+		found, err := network.client.LocateReceipts(newContext(t, hangTimeout), view.State.ID)
+		requireNoError(t, err)
+		if found[0].IsControllerUnverified {
+			t.Fatalf("result is %+v, expected a verified record", found)
+		}
+	})
+}

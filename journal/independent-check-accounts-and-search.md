@@ -22,6 +22,7 @@ Found and fixed, each with a test that failed first:
 - A `.remote` file was run whoever could write it. It must now belong to the user or root, and be writable only by its owner. The test covers the mode; the owner needs a second user.
 - A timeout killed a script but not its children, so a hung module left one process per request, beyond the limit of 16. The command now has a session of its own, and so no terminal.
 - The curve check had been relaxed for accounts everywhere. `certificate issue` certified an account's key, and a manifest accepted one as an operator or the authority, for which nobody can sign.
+- An error listed an account's members to a token that may not read its definition.
 
 What a clearing house will miss:
 
@@ -29,7 +30,7 @@ What a clearing house will miss:
 - `order create` has no merge, so an account that keeps fewer than M keys in each profile, as the manual advises, cannot merge. The manual now says so.
 - A trade file needs M keys at the gateway, so four eyes on a prompt date means a remote signer that sees only digests.
 - A member without the definition gets `permission denied` from a replica, or `no available key is a signer`. Neither mentions `account import`.
-- Errors name members by address, also where the profile has names for them. A token of a stranger learns an account's members from its error.
+- Errors name members by address, also where the profile has names for them.
 
 ## Search and taint
 
@@ -50,7 +51,7 @@ Found and fixed, each with a test that failed first:
   a record is confirmed at its reservation, before its registration. `LocateReceipts` does not wait, since issuers check the order that follows. An upgraded network still lacks the check.
   These forgeries were scripted in the SDK's fake replicas, not on processes.
 - **A label's ledger that answered 0.3 s after the others made the taint unverified,** if it was in the panel: 1 of 5 searches with an issuer that was paused for 0.7 s. It now has the label's 1.5 s.
-- **Evidence at a ledger that was cut off from the others reached nobody else** in 120 s, although the auditors were connected to it. They now forward what any ledger reports.
+- **Evidence at a ledger that was cut off from the others reached nobody else** in 120 s, although the auditors were connected to it. They now forward what any ledger reports, which took 117 ms in one run with four ledgers.
 
 **The promise that evidence of any reachable ledger shows within 2 s is still not kept in one case:** over ten ledgers, and a witness outside the label and the panel that reaches neither
 another ledger nor an auditor. Closing it takes a connection from each client to each ledger. It has an expected failure and an entry in the known issues.

@@ -121,6 +121,9 @@ func (w *Wallet) findSignerOfMembers(key receipt.PublicKey, request *client.Requ
 	cause := identity.ErrKeyNotFound
 	if w.isRestricted() && !w.allowsSigner(key) {
 		cause = ErrSignerNotAllowed
+		if !slices.ContainsFunc(account.Members, w.allowsSigner) { // Such a token may not read the definition.
+			return nil, fmt.Errorf("%w: the token may not sign for %v", cause, key.Address())
+		}
 	}
 	var absent []receipt.Address
 	for _, member := range account.Members {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -237,5 +238,17 @@ func testOnlyMembersList(t *testing.T, f *fixture) {
 			hasActivity = hasActivity || len(result.Owners) > 0 && result.Owners[0].Height != api.ActivityUnknown
 		}
 		requireEqual(t, fmt.Sprint("activity for ", test), hasActivity, test.isAllowed)
+	}
+}
+
+func TestErrorOfAStrangersTokenOmitsTheMembers(t *testing.T) {
+	w := &Wallet{Profile: identity.Profile{Directory: t.TempDir()}}
+	key, err := w.Profile.CreateKey("member")
+	requireNoError(t, err)
+	account, err := w.CreateAccount(&AccountDefinition{Name: "treasury", Threshold: 1, Members: []string{"member"}})
+	requireNoError(t, err)
+	_, err = w.RestrictSigners(identity.GetPublicKey(identity.GenerateKey())).FindSigner(account.ComputeKey())
+	if !errors.Is(err, ErrSignerNotAllowed) || strings.Contains(err.Error(), identity.GetPublicKey(key).Address().String()) {
+		t.Fatalf("error is %v, expected %v without the member's address", err, ErrSignerNotAllowed)
 	}
 }
