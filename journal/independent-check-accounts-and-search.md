@@ -8,7 +8,7 @@ a signer made of `openssl`, and a network of three ledgers that release `877c948
 | Promise | Attempts | Result |
 |---|---|---|
 | Nothing moves below the threshold | Transfer, fast transfer, split, merge, lock, unlock, redemption, cancellation, migration and a trade file, with one member of two. Order files with one member twice, a lowered threshold, a member's signature as a single one, and approvals copied to the cancellation. | Kept |
-| Ledgers enforce it, and no signature frames an honest one | Nine invalid signatures through an honest and a dishonest controller, followed by its retirement (`TestAccountNeedsItsThreshold...`) | Kept |
+| Ledgers enforce it, and no signature frames an honest one | Nine invalid signatures through an honest and a dishonest controller, followed by its retirement. That test fails if issuers skip accounts. | Kept |
 | A freeze and a retirement keep the account | `freeze --owner`, and a reclaim from a killed ledger | Kept |
 | Only members list; tokens keep their limits | Tokens of one member, two members, the account and a stranger, also replaying a trade's ID | Kept |
 | A refusal names who must sign | All of the above | Kept. A file without the definition names only the account. |
@@ -58,5 +58,5 @@ another ledger nor an auditor. Closing it takes a connection from each client to
 
 ## Under faults
 
-`promisecheck -ledgers 4 -seconds 45 -rate 100 -receipts 5000 -seed 11 -double-spend` passed before these fixes, with 12 faults, a retirement, 21,921 calls and 83 checks of the threshold.
+`promisecheck -ledgers 4 -seconds 45 -rate 100 -receipts 5000 -seed 11 -double-spend` passed before these fixes, with 12 faults, a retirement, 21,921 calls and 83 checks of the threshold, and again after them.
 It now accepts `controller_unverified` without an unavailable ledger on a confirmed, active record, because a partition can delay a registration.
