@@ -21,8 +21,8 @@ const (
 	groupHeights = 1 << 16
 	// maxFileGroups is how many groups after that of a height its file can end.
 	maxFileGroups = 2
-	// firstListLimit suffices unless files overlap.
-	firstListLimit = 8
+	// firstListLimit suffices for a height unless many files overlap, and spares a search by time one round.
+	firstListLimit = 32
 	// verifyConcurrency is the number of frames that one verification fetches at a time.
 	verifyConcurrency = 4
 )

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"math"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -45,7 +46,6 @@ func (a *Archive) findFilesAround(time int64, heights storage.HeightRange) (olde
 		}
 		for _, file := range files {
 			switch {
-			case file.Name == "":
 			case file.LastTime < time && file.EndHeight > heights.FirstHeight:
 				older, heights.FirstHeight = file, file.EndHeight
 			case file.LastTime >= time && file.FirstHeight < heights.EndHeight:
@@ -56,19 +56,27 @@ func (a *Archive) findFilesAround(time int64, heights storage.HeightRange) (olde
 	return older, later, nil
 }
 
-// probeFiles returns the files of evenly spaced heights, and the zero value for one that is missing.
+// probeFiles returns the files that follow evenly spaced heights, in no order.
 func (a *Archive) probeFiles(heights storage.HeightRange) ([]storage.ArchiveFile, error) {
 	span := heights.EndHeight - heights.FirstHeight
-	files := make([]storage.ArchiveFile, min(timeProbeCount, span))
+	pages := make([][]storage.ArchiveFile, min(timeProbeCount, span))
 	var listings errgroup.Group
-	for index := range files {
-		height := heights.FirstHeight + span*uint64(index)/uint64(len(files))
-		listings.Go(func() (err error) {
-			for files[index], err = range a.iterateFiles(newRange(height, height+1)) {
-				break
+	for index := range pages {
+		height := heights.FirstHeight + span*uint64(index)/uint64(len(pages))
+		listings.Go(func() error {
+			// The end bounds the listings of lost files.
+			for file, err := range a.iterateFiles(newRange(height, min(heights.EndHeight, height+groupHeights))) {
+				if err != nil {
+					return err
+				}
+				pages[index] = append(pages[index], file)
+				if len(pages[index]) == firstListLimit || file.EndHeight >= heights.EndHeight {
+					break
+				}
 			}
-			return err
+			return nil
 		})
 	}
-	return files, listings.Wait()
+	err := listings.Wait()
+	return slices.Concat(pages...), err
 }

@@ -35,6 +35,9 @@ func (s *Store) countNeededRuns(pruned []*indexRun) (count int) {
 	}
 	minTime := pruned[len(pruned)-1].lastTime - s.options.AbsenceHorizon.Microseconds()
 	freeBytes := max(s.options.RetentionBytes, minPrunedIndexBytes)
+	if s.options.Remote != nil { // The runs then only save requests for recent orders.
+		freeBytes = max(s.options.RetentionBytes/4, minPrunedIndexBytes)
+	}
 	for _, run := range slices.Backward(pruned) {
 		freeBytes -= int64(run.pageCount) * postings.PageBytes
 		if freeBytes < 0 || count == maxPrunedRuns {
