@@ -85,10 +85,7 @@ func decodeSignatures(reader *codec.Reader, order *receipt.Order, signatures []O
 		return signatures
 	}
 	signatures = signatures[:0]
-	signers := make([]*receipt.PublicKey, 0, 16)
-	for key := range order.Signers {
-		signers = append(signers, key)
-	}
+	signerCount := order.CountSigners()
 	for memberCount := 0; ; {
 		signerIndex := int(reader.ReadBounded("signer's number", 2*AccountSignerOffset)) - 1
 		if signerIndex < 0 {
@@ -99,14 +96,14 @@ func decodeSignatures(reader *codec.Reader, order *receipt.Order, signatures []O
 		if isAccount {
 			signerIndex -= AccountSignerOffset
 		}
-		if signerIndex >= len(signers) {
-			reader.Failf("signer's number is %d, limit is %d", signerIndex+1, len(signers))
+		if signerIndex >= signerCount {
+			reader.Failf("signer's number is %d, limit is %d", signerIndex+1, signerCount)
 			return signatures
 		}
-		key := signers[signerIndex]
+		key := getSigner(order, signerIndex)
 		// The limit bounds the quadratic work of these functions.
-		if len(signers) > receipt.MaxOrderSigners || (signerIndex > 0 && findSigner(order, key) != signerIndex) || FindSignature(signatures, key) >= 0 {
-			reader.Failf("signature of signer %d of %d repeats a key, or the signers exceed %d", signerIndex, len(signers), receipt.MaxOrderSigners)
+		if signerCount > receipt.MaxOrderSigners || (signerIndex > 0 && findSigner(order, key) != signerIndex) || FindSignature(signatures, key) >= 0 {
+			reader.Failf("signature of signer %d of %d repeats a key, or the signers exceed %d", signerIndex, signerCount, receipt.MaxOrderSigners)
 		}
 		signatures = codec.Resize(signatures, len(signatures)+1)
 		signature := &signatures[len(signatures)-1]
@@ -124,6 +121,16 @@ func decodeSignatures(reader *codec.Reader, order *receipt.Order, signatures []O
 			reader.Failf("the accounts that sign the order have over %d members in total", MaxOrderMembers)
 		}
 	}
+}
+
+func getSigner(order *receipt.Order, index int) *receipt.PublicKey {
+	for key := range order.Signers {
+		if index == 0 {
+			return key
+		}
+		index--
+	}
+	return nil
 }
 
 func findSigner(order *receipt.Order, signer *receipt.PublicKey) int {

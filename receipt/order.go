@@ -1,7 +1,6 @@
 package receipt
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -190,6 +189,14 @@ func (o *Order) Signers(yield func(*PublicKey) bool) {
 	}
 }
 
+// CountSigners returns the number of keys that Signers yields.
+func (o *Order) CountSigners() (count int) {
+	for index := range o.Items {
+		count += o.Items[index].countSigners()
+	}
+	return count
+}
+
 // HasSigner reports whether signer is a named signer of an input.
 func (o *Order) HasSigner(signer PublicKey) bool {
 	for key := range o.Signers {
@@ -265,7 +272,7 @@ func (o *Order) AllowsFastMode() bool {
 func (o *Order) Validate(ledgerCount int) error { return o.validate(ledgerCount, true) }
 
 func (o *Order) validate(ledgerCount int, isComplete bool) error {
-	outputCount, signerCount := 0, 0
+	outputCount, signerCount := 0, o.CountSigners()
 	for index := range o.Items {
 		if err := o.Items[index].validate(ledgerCount); err != nil {
 			return fmt.Errorf("%w: item %d: %w", ErrMalformedOrder, index, err)
@@ -274,7 +281,6 @@ func (o *Order) validate(ledgerCount int, isComplete bool) error {
 			return fmt.Errorf("%w: item %d is abbreviated, but is not the only one", ErrMalformedOrder, index)
 		}
 		outputCount += o.Items[index].OutputCount()
-		signerCount += o.Items[index].countSigners()
 	}
 	if err := o.validateIssuers(ledgerCount, isComplete); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformedOrder, err)
@@ -300,17 +306,27 @@ func (o *Order) validate(ledgerCount int, isComplete bool) error {
 	case inputCount == 1:
 		return nil
 	}
-	ids := slices.Grow(make([]ID, 0, 16), inputCount)
+	return o.checkDistinctInputs(inputCount)
+}
+
+// checkDistinctInputs compares whole IDs only if two share their first 8 bytes, because integers sort several times faster.
+func (o *Order) checkDistinctInputs(inputCount int) error {
+	prefixes := slices.Grow(make([]uint64, 0, 64), inputCount)
 	for position, input := range o.Inputs {
 		if !o.Items[position.Item].isInputOmitted(position.Index) {
-			ids = append(ids, input.ID)
+			prefixes = append(prefixes, binary.LittleEndian.Uint64(input.ID[:]))
 		}
 	}
-	slices.SortFunc(ids, func(a, b ID) int { return bytes.Compare(a[:], b[:]) })
-	for index := 1; index < len(ids); index++ {
-		if ids[index] == ids[index-1] {
-			return fmt.Errorf("%w: receipt %v is an input twice", ErrMalformedOrder, ids[index])
+	slices.Sort(prefixes)
+	if len(slices.Compact(prefixes)) == len(prefixes) {
+		return nil
+	}
+	isListed := make(map[ID]bool, inputCount)
+	for position, input := range o.Inputs {
+		if isListed[input.ID] && !o.Items[position.Item].isInputOmitted(position.Index) {
+			return fmt.Errorf("%w: receipt %v is an input twice", ErrMalformedOrder, input.ID)
 		}
+		isListed[input.ID] = true
 	}
 	return nil
 }

@@ -61,6 +61,14 @@ func AppendWarrantDigitKeys(keys []uint64, event *message.Event) []uint64 {
 // ForOwner returns the archive index key of an owner, from at least the first 8 bytes of its public key.
 func ForOwner(prefix []byte) uint64 { return binary.BigEndian.Uint64(prefix) }
 
+// appendNewOwner omits a repetition of the last key, as the receipts of a basket or a merge mostly have one owner.
+func appendNewOwner(keys []uint64, prefix []byte) []uint64 {
+	if key := ForOwner(prefix); len(keys) == 0 || keys[len(keys)-1] != key {
+		return append(keys, key)
+	}
+	return keys
+}
+
 // AppendEventKeys appends the keys of the order and of the receipts that event changed.
 func AppendEventKeys(keys []uint64, event *message.Event) []uint64 {
 	if event.ID != (receipt.OrderID{}) {
@@ -127,14 +135,14 @@ func AppendEventOwnerKeys(keys []uint64, event *message.Event) []uint64 {
 	}
 	for index := range event.Receipts {
 		state := &event.Receipts[index].State
-		keys = append(keys, ForOwner(state.Owner[:]))
+		keys = appendNewOwner(keys, state.Owner[:])
 		if state.Terms.HasLock() {
 			keys = append(keys, ForOwner(state.Terms.Lock.Holder[:]))
 		}
 	}
 	for index := range event.Inputs {
 		input := &event.Inputs[index]
-		keys = append(keys, ForOwner(input.OwnerPrefix[:]))
+		keys = appendNewOwner(keys, input.OwnerPrefix[:])
 		if input.HasHolder() {
 			keys = append(keys, ForOwner(input.HolderPrefix[:]))
 		}
@@ -151,7 +159,7 @@ func AppendRequestOwnerKeys(keys []uint64, request *message.Request) []uint64 {
 		return append(keys, ForOwner(request.Input.Owner[:]))
 	}
 	for _, input := range request.Order.Inputs {
-		keys = append(keys, ForOwner(input.Owner[:]))
+		keys = appendNewOwner(keys, input.Owner[:])
 		if holder := input.GetNamedHolder(); holder != nil {
 			keys = append(keys, ForOwner(holder[:]))
 		}

@@ -1,16 +1,22 @@
 package source
 
 import (
+	"sync"
+
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 )
 
+// requestPool spares a leader the allocations of decoding each large order that it admits.
+var requestPool = sync.Pool{New: func() any { return new(message.Request) }}
+
 // ListAwaitedLedgers returns the destination of an encoded, unverified order, and the issuers that
 // must confirm it. It changes no state. Any other request awaits none.
 func (e *Exports) ListAwaitedLedgers(encoded []byte) label.Set {
-	request, err := message.ParseRequest(encoded)
-	if err != nil || request.Kind != message.RequestOrder || request.Order.InputCount() == 0 {
+	request := requestPool.Get().(*message.Request)
+	defer requestPool.Put(request)
+	if request.Parse(encoded) != nil || request.Kind != message.RequestOrder || request.Order.InputCount() == 0 {
 		return label.Set{}
 	}
 	e.shared.RefreshCache()
