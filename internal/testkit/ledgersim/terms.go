@@ -56,6 +56,9 @@ func (w *world) redeemReceipt(id label.LedgerID, state receipt.State) {
 	}
 	requestID := w.completeRequest(id, &request)
 	hasOwner, hasHolder := !w.hasAccounts || w.drawPercent(70), !w.hasAccounts || !request.HasHolder() || request.Holder == state.Owner || w.drawPercent(70)
+	if request.Holder == state.Owner { // An account's one signature counts in both roles.
+		hasHolder = hasOwner
+	}
 	sim.SetSignature(&request, &request.OwnerSignature, signOrForge(state.Owner, requestID, hasOwner))
 	sim.SetSignature(&request, &request.HolderSignature, signOrForge(request.Holder, requestID, hasHolder))
 	outcome := findOutcome(w.runRequestBlock(id, &request), requestID)

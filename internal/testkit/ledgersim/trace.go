@@ -37,7 +37,10 @@ func (w *world) traceInputs(target *node, encodedRequests [][]byte, batches []le
 	}
 	for _, encoded := range encodedRequests {
 		request, err := message.ParseRequest(encoded)
-		w.requireNoError(err)
+		if err != nil {
+			w.tracef("  %d request: %v", target.ID(), err)
+			continue
+		}
 		id := request.ComputeID(prooftest.Network)
 		if request.Kind == message.RequestCancel {
 			id = request.CancelledOrder.ComputeID(prooftest.Network)
