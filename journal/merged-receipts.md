@@ -91,6 +91,6 @@ for as long as another is down, which is when such splits are made. Instead, a f
 | | Hops 2 to 9, µs | Old receipts, µs | Ratio of the medians | Largest label, bytes | Limit |
 |---|---|---|---|---|---|
 | Hop 500 | 794; 656; 677; 766; 572 | 800; 685; 722; 706; 679 | 1.04 | 13 | 1.10 |
-@HOPS@
+| 40 ledgers without endorsement (`-manual -hop 50`) | 561; 702; 554; 616; 579 | 591; 685; 580; 653; 650 | 1.12 | 214; 283 at hop 500 | 1.25, and 512 bytes |
 
 A first run ended when the SDK shed an order, which the tool now repeats.
