@@ -5,8 +5,6 @@
 Trades often merge ten ledgers, and at `877c948` such traffic ran at a fifth of the standard rate. The aim was three times that release's rate for two shapes, on 10 ledgers and 8 cores:
 transfers of receipts with ten issuers, and 30% merges of ten ledgers. Rules version 4 started no faster. At `cc5b5a37` they ran at 3,954 and 4,393 orders/s, and the release at 3,176 and 5,067 (one run each).
 
-@RESULT@
-
 ## Where the time went
 
 These are merged profiles of all 40 replicas at `cc5b5a37`, in % of their CPU time. The load generator took another 5 to 7%, so the ten watches and proofs per order were not the limit.
@@ -52,16 +50,24 @@ Three details of the new forms:
 
 ## Other shapes
 
-Replicas' CPU time per order at `19c98b68`, which has the first two changes, one run each of 4 s on the overloaded machine. All have `--uniform --only-orders`.
+One run each of 4 or 5 s, on 8 cores of the overloaded machine, with traces of `bench generate --uniform --only-orders`. CPU time is that of the replicas. The rows with a star are from `19c98b68`, which has only the first two changes.
+The others also have other work's changes to pacing, compaction and execution. A rate includes the time to finish the last orders.
 
-| Shape | `877c948`, µs | Then, µs |
-|---|---|---|
-| Two issuers | 422 | 358 |
-| Baskets of 5 | 1,090 | 725 |
-| Baskets of 500 | 38,600 | 35,600 |
-| Baskets of 200 with five issuers | 91,400 | 74,800 |
-| Splits of ten issuers | 3,080 | 2,180 |
-| Merges of 200 receipts from ten ledgers | 53,300 | 17,100 |
+| Shape | Offered/s | `877c948`: orders/s; µs per order | This version |
+|---|---|---|---|
+| Two issuers * | 16,000 | 6,910; 422 | 11,243; 358 |
+| Five issuers | 10,000 | 2,552; 1,170 | 6,095; 702 |
+| Sixteen issuers, on 16 ledgers | 2,500 | 833; 4,588 | 1,724; 2,623 |
+| Baskets of 2 | 12,000 | 6,411; 453 | 10,167; 426 |
+| Baskets of 5 * | 6,000 | 3,297; 1,090 | 3,149; 725 |
+| Baskets of 50 | 1,500 | 702; 5,292 | 1,000; 5,035 |
+| Baskets of 500 * | 200 | 107; 38,600 | 118; 35,600 |
+| Baskets of 200 with five issuers * | 60 | 31; 91,400 | 39; 74,800 |
+| Splits of ten issuers | 4,000 | 2,328; 3,060 | 2,757; 2,079 |
+| Merges of 200 receipts from ten ledgers * | 300 | 120; 53,300 | 259; 17,100 |
+| The standard skew and reads, three issuers, 20% merges and 5% splits of six, and a fivefold burst | 3,000 | 2,797; 1,250 | 4,190; 861 |
+
+Baskets from one source gain the least. Their profile is flat: a third is the rules' table accesses, and none of it is superlinear.
 
 ## What remains
 

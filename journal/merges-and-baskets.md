@@ -95,3 +95,5 @@ Baskets with several sources still send the whole order to each source, and matc
 - **Issuers handle other issuers' items of a basket.** They get only their own, with a Merkle proof.
 - **Hashing dominates a basket.** It was about an eighth of execution and decoding, and 5% of the network's CPU time.
 - **Baskets of 500 cause page faults.** They took a quarter of one 8-second profile, but in dozens of unrelated callers, and 1% in the profile of baskets of 100. The likely cause is memory that the virtual machine had not yet used.
+
+Rules version 4 has the new statement forms, and a merge's bytes are [now linear](merged-receipts.md).
