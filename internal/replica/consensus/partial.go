@@ -24,10 +24,11 @@ const (
 	partialRetryInterval   = 16
 
 	// The wait for a partial lock is the sum of minPartialTimeout, the processing time of the payload,
-	// and a fraction of the block interval, which is long while processes wait for a CPU.
+	// and a fraction of the block interval. That is larger on a busy machine, where a peer may wait for a CPU.
 	minPartialTimeout       = 4 * time.Millisecond
 	partialTimeoutPerByte   = 32 * time.Nanosecond
-	partialIntervalDivisor  = 6
+	idleIntervalDivisor     = 6
+	busyIntervalDivisor     = 2
 	maxPartialBlockInterval = 300 * time.Millisecond
 )
 
@@ -71,10 +72,16 @@ func (c *Core) advancePartialCheck(s *slot) {
 		c.checkParts(block, ownPart, func() { check.validParts = ownPart })
 	default:
 		c.sendPrepare(s, true)
-		interval := min(c.timers.elapsed-c.timers.lastCommit, maxPartialBlockInterval)
-		timeout := minPartialTimeout + time.Duration(len(block.Payload))*partialTimeoutPerByte + interval/partialIntervalDivisor
-		check.partialDeadline = c.timers.elapsed + timeout
+		check.partialDeadline = c.timers.elapsed + c.computePartialTimeout(block)
 	}
+}
+
+func (c *Core) computePartialTimeout(block *Block) time.Duration {
+	divisor := time.Duration(busyIntervalDivisor)
+	if c.application.HasIdleCPU() {
+		divisor = idleIntervalDivisor
+	}
+	return minPartialTimeout + time.Duration(len(block.Payload))*partialTimeoutPerByte + min(c.monitor.blockInterval, maxPartialBlockInterval)/divisor
 }
 
 // getPartialDeadline returns when a follower next stops waiting for a partial lock.

@@ -25,6 +25,8 @@ const (
 	// The interval of a shared machine reaches MaxBlockInterval at saturatedIdleRatio, and halves with each further halvingIdleRatio.
 	saturatedIdleRatio = 0.16
 	halvingIdleRatio   = 0.12
+	// busyIdleRatio is the one below which that interval exceeds the default BlockInterval.
+	busyIdleRatio = 0.6
 	// assumedIdleRatio replaces an unknown one.
 	assumedIdleRatio = 0.4
 	// Most blocks of a network are those of small ledgers, and most transfers wait for those of large ones. So that interval
@@ -32,8 +34,6 @@ const (
 	quietBytesPerSecond = 350 << 10
 	minWeight           = 0.4
 
-	// shortageIdleRatio is the idle ratio up to which CPU time is short.
-	shortageIdleRatio = 0.24
 	// averagedBlockCount is the time constant of the moving averages.
 	averagedBlockCount = 8
 )
@@ -82,8 +82,8 @@ func (p *Pacer) getIdleRatio() float64 {
 	return p.config.GetIdleCPURatio()
 }
 
-// HasIdleCPU reports whether the machine is dedicated, or not short of CPU time.
-func (p *Pacer) HasIdleCPU() bool { return p.getIdleRatio() > shortageIdleRatio }
+// HasIdleCPU reports whether the machine is dedicated or mostly idle. Otherwise saved CPU time also shortens the intervals.
+func (p *Pacer) HasIdleCPU() bool { return p.getIdleRatio() > busyIdleRatio }
 
 // computeInterval returns the longest of the intervals that the payload, the commits and the machine's load justify.
 func (p *Pacer) computeInterval(payloadBytes int) time.Duration {
@@ -93,7 +93,6 @@ func (p *Pacer) computeInterval(payloadBytes int) time.Duration {
 	bytesPerSecond := float64(p.payloadBytes) / max(p.proposalGap, time.Millisecond).Seconds()
 	weight := max(math.Pow(max(bytesPerSecond/quietBytesPerSecond, 1), -0.25), minWeight)
 	forLoad := time.Duration(float64(p.config.MaxBlockInterval) * math.Exp2(-spareRatio/halvingIdleRatio) * weight)
-
 	forLoad = min(max(forLoad, p.commitDuration/commitDivisor), p.commitDuration*commitFactor)
 	return min(max(forPayload, forLoad), p.config.MaxBlockInterval)
 }

@@ -60,3 +60,29 @@ func TestLossOfADistantSite(t *testing.T) {
 		})
 	}
 }
+
+// The third follower's partial prepare arrives 20 ms after the others, as on a machine that is short of CPU time.
+func TestBusyReplicasWaitForALatePartialPrepare(t *testing.T) {
+	t.Parallel()
+	options := DefaultOptions(1)
+	options.Replica.Consensus.PartialCheckBytes, options.MaxLinkLatency = 1, 100*time.Microsecond
+	options.ConfigureReplica = func(_ *Node, config *replica.Config, host replica.Host) replica.Host {
+		config.GetIdleCPURatio = func() float64 { return 0.4 }
+		return host
+	}
+	runWhileBusyWithOptions(t, "late_follower", options, func(s *busyScenario) {
+		follower, late := s.Replicas(source)[1], s.Replicas(source)[3]
+		s.AddRule(func(p *Packet) {
+			if p.Frame != nil && p.From == late {
+				p.Delay += 20 * time.Millisecond
+			}
+		})
+		s.measureWorstLatency(10 * time.Second) // The estimate of the distance rises in steps.
+		before := follower.Status().Consensus
+		s.measureWorstLatency(3 * time.Second)
+		after := follower.Status().Consensus
+		blockCount, lockCount := after.BlocksCommitted-before.BlocksCommitted, after.VotesWithPartialLock-before.VotesWithPartialLock
+		s.expect(lockCount > blockCount*9/10, "%d of %d blocks had a partial lock, expected 90%%", lockCount, blockCount)
+		s.expectViewChanges(0)
+	})
+}
