@@ -16,8 +16,8 @@ const (
 	burstDuration = 400 * time.Millisecond
 	// A block below batchPayloadBytes takes only its fraction of BlockInterval, because waiting does not
 	// fill the blocks of orders that depend on each other. Independent load soon exceeds that size.
-	batchPayloadBytes = 8 << 10
-	minPayloadBytes   = batchPayloadBytes / 8
+	batchPayloadBytes = 4 << 10
+	minPayloadBytes   = batchPayloadBytes / 4
 	// A wait well below the duration of a commit adds little to a transfer's latency. A wait far above
 	// it is of no use, because fast commits show that the machine's load does not compete with this ledger.
 	commitDivisor, commitFactor = 2, 8

@@ -48,7 +48,7 @@ func TestIntervalFollowsTheLoad(t *testing.T) {
 		load     load
 		expected time.Duration
 	}{
-		"dependent orders on an idle machine":   {load{idleRatio: 1, commitDuration: 2 * millisecond, fixedBytes: 100}, 2500 * time.Microsecond},
+		"dependent orders on an idle machine":   {load{idleRatio: 1, commitDuration: 2 * millisecond, fixedBytes: 100}, 5 * millisecond},
 		"independent orders on an idle machine": {load{idleRatio: 1, commitDuration: 2 * millisecond, bytesPerSecond: busyRate}, 20 * millisecond},
 		"a quiet ledger on a saturated machine": {load{idleRatio: saturatedIdleRatio, commitDuration: 40 * millisecond, fixedBytes: 100}, 250 * millisecond},
 		"a busy ledger on a saturated machine":  {load{idleRatio: saturatedIdleRatio, commitDuration: 40 * millisecond, bytesPerSecond: busyRate}, 125 * millisecond},
