@@ -61,20 +61,21 @@ func TestLossOfADistantSite(t *testing.T) {
 	}
 }
 
-// The third follower's partial prepare arrives 20 ms after the others, as on a machine that is short of CPU time.
+// The third follower's partial prepare arrives 11 ms after the others, as on a machine that is short of CPU time.
 func TestBusyReplicasWaitForALatePartialPrepare(t *testing.T) {
 	t.Parallel()
 	options := DefaultOptions(1)
 	options.Replica.Consensus.PartialCheckBytes, options.MaxLinkLatency = 1, 100*time.Microsecond
 	options.ConfigureReplica = func(_ *Node, config *replica.Config, host replica.Host) replica.Host {
-		config.GetIdleCPURatio = func() float64 { return 0.4 }
+		config.GetIdleCPURatio = func() float64 { return 0.3 }
 		return host
 	}
 	runWhileBusyWithOptions(t, "late_follower", options, func(s *busyScenario) {
 		follower, late := s.Replicas(source)[1], s.Replicas(source)[3]
 		s.AddRule(func(p *Packet) {
-			if p.Frame != nil && p.From == late {
-				p.Delay += 20 * time.Millisecond
+			p.Delay += 2 * time.Millisecond
+			if p.From == late {
+				p.Delay += 11 * time.Millisecond
 			}
 		})
 		s.measureWorstLatency(10 * time.Second) // The estimate of the distance rises in steps.
