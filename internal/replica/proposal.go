@@ -82,7 +82,7 @@ func (r *Replica) buildPayload() ([]byte, *execution.Inputs) {
 	r.endpoint.MarkProposed(inputs.Deliveries)
 	payload := inputs.EncodePayload()
 	isFull := len(requests) < r.pool.SelectableCount() || len(payload) > min(blockdata.MaxDeliveryBytes*7/8, maxBytes/2) || r.ledgerTimer <= r.engine.CommittedTime()
-	r.pacer.RecordProposal(r.loop.Now(), len(payload), isFull)
+	r.pacer.RecordProposal(r.loop.Now(), len(payload), len(inputs.Deliveries), isFull)
 	return payload, inputs
 }
 

@@ -29,10 +29,12 @@ const (
 	busyIdleRatio = 0.6
 	// assumedIdleRatio replaces an unknown one.
 	assumedIdleRatio = 0.4
-	// Most blocks of a network are those of small ledgers, and most transfers wait for those of large ones. So that interval
-	// is also inversely proportional to the fourth root of the input rate, from quietBytesPerSecond on and down to minWeight.
-	quietBytesPerSecond = 350 << 10
-	minWeight           = 0.4
+	// That interval is weighted by the square root of a block's cost, which is that of its deliveries and of
+	// blockDeliveryCount more. The weight also falls with the cube root of the input rate above quietBytesPerSecond,
+	// because most blocks of a network are those of small ledgers, and most transfers wait for those of large ones.
+	blockDeliveryCount   = 16
+	quietBytesPerSecond  = 350 << 10
+	minWeight, maxWeight = 0.4, 1.5
 
 	// averagedBlockCount is the time constant of the moving averages.
 	averagedBlockCount = 8
@@ -55,9 +57,9 @@ type Pacer struct {
 	// proposalTimes are those of this replica's uncommitted proposals. The next may join them at nextPipelinedAt.
 	proposalTimes                   []clock.Instant
 	lastProposalAt, nextPipelinedAt clock.Instant
-	// These are moving averages of the time from proposal to commit, the time between proposals, and their size.
+	// These are moving averages of the time from proposal to commit, the time between proposals, and their contents.
 	commitDuration, proposalGap time.Duration
-	payloadBytes                int
+	payloadBytes, deliveryCount float64
 }
 
 // NewPacer returns a Pacer with a full bucket.
@@ -90,17 +92,23 @@ func (p *Pacer) computeInterval(payloadBytes int) time.Duration {
 	forPayload := p.config.BlockInterval * time.Duration(min(max(payloadBytes, minPayloadBytes), batchPayloadBytes)) / batchPayloadBytes
 
 	spareRatio := max(cmp.Or(p.getIdleRatio(), assumedIdleRatio)-saturatedIdleRatio, 0)
-	bytesPerSecond := float64(p.payloadBytes) / max(p.proposalGap, time.Millisecond).Seconds()
-	weight := max(math.Pow(max(bytesPerSecond/quietBytesPerSecond, 1), -0.25), minWeight)
-	forLoad := time.Duration(float64(p.config.MaxBlockInterval) * math.Exp2(-spareRatio/halvingIdleRatio) * weight)
+	forLoad := time.Duration(float64(p.config.MaxBlockInterval) * math.Exp2(-spareRatio/halvingIdleRatio) * p.computeWeight())
 	forLoad = min(max(forLoad, p.commitDuration/commitDivisor), p.commitDuration*commitFactor)
 	return min(max(forPayload, forLoad), p.config.MaxBlockInterval)
 }
 
+// computeWeight returns 1 for a quiet ledger whose blocks have blockDeliveryCount deliveries.
+func (p *Pacer) computeWeight() float64 {
+	relativeCost := (blockDeliveryCount + p.deliveryCount) / (2 * blockDeliveryCount)
+	relativeRate := p.payloadBytes / max(p.proposalGap, time.Millisecond).Seconds() / quietBytesPerSecond
+	return min(max(math.Sqrt(relativeCost)/math.Cbrt(max(relativeRate, 1)), minWeight), maxWeight)
+}
+
 // RecordProposal takes a token. A full block takes none: waiting cannot make it larger.
-func (p *Pacer) RecordProposal(now clock.Instant, payloadBytes int, isFull bool) {
+func (p *Pacer) RecordProposal(now clock.Instant, payloadBytes, deliveryCount int, isFull bool) {
 	updateAverage(&p.proposalGap, min(now.Sub(p.lastProposalAt), burstDuration))
-	updateAverage(&p.payloadBytes, payloadBytes)
+	updateAverage(&p.payloadBytes, float64(payloadBytes))
+	updateAverage(&p.deliveryCount, float64(deliveryCount))
 	p.proposalTimes, p.lastProposalAt, p.nextPipelinedAt = append(p.proposalTimes, now), now, now
 	if !isFull {
 		p.nextPipelinedAt = now.Add(p.computeInterval(batchPayloadBytes))
@@ -116,6 +124,6 @@ func (p *Pacer) RecordCommit(now clock.Instant) {
 	}
 }
 
-func updateAverage[T int | time.Duration](average *T, sample T) {
+func updateAverage[T float64 | time.Duration](average *T, sample T) {
 	*average += (sample - *average) / averagedBlockCount
 }

@@ -15,7 +15,9 @@ type load struct {
 	commitDuration time.Duration
 	// A block has fixedBytes, and what arrives at bytesPerSecond.
 	fixedBytes, bytesPerSecond int
-	isFull                     bool
+	// extraDeliveryCount is the number of its deliveries above blockDeliveryCount.
+	extraDeliveryCount int
+	isFull             bool
 }
 
 func newTestPacer(getIdleRatio func() float64) *Pacer {
@@ -27,7 +29,7 @@ func (l load) commitBlocks(p *Pacer, start clock.Instant, blockCount int) clock.
 	now := start
 	for range blockCount {
 		arrivedBytes := int(float64(l.bytesPerSecond) * min(now.Sub(p.lastProposalAt), time.Second).Seconds())
-		p.RecordProposal(now, l.fixedBytes+arrivedBytes, l.isFull)
+		p.RecordProposal(now, l.fixedBytes+arrivedBytes, blockDeliveryCount+l.extraDeliveryCount, l.isFull)
 		now = now.Add(l.commitDuration)
 		p.RecordCommit(now)
 		now = max(now, p.NextProposalTime())
@@ -43,7 +45,7 @@ func (l load) measureInterval() time.Duration {
 }
 
 func TestIntervalFollowsTheLoad(t *testing.T) {
-	const quietRate, busyRate = quietBytesPerSecond, 16 * quietBytesPerSecond
+	const quietRate, busyRate = quietBytesPerSecond, 8 * quietBytesPerSecond
 	for name, test := range map[string]struct {
 		load     load
 		expected time.Duration
@@ -55,6 +57,9 @@ func TestIntervalFollowsTheLoad(t *testing.T) {
 		"the busiest ledger there":              {load{idleRatio: 0.01, commitDuration: 40 * millisecond, bytesPerSecond: 100 * busyRate}, 100 * millisecond},
 		"a quiet ledger on a busy machine": {
 			load{idleRatio: saturatedIdleRatio + 2*halvingIdleRatio, commitDuration: 10 * millisecond, bytesPerSecond: quietRate}, 62500 * time.Microsecond,
+		},
+		"a busy ledger of a large network": {
+			load{idleRatio: saturatedIdleRatio + halvingIdleRatio, commitDuration: 40 * millisecond, bytesPerSecond: busyRate, extraDeliveryCount: 96}, 125 * millisecond,
 		},
 		"fast commits beside other programs' load": {load{idleRatio: 0.01, commitDuration: 2 * millisecond, fixedBytes: 100}, 16 * millisecond},
 		"an unknown idle ratio":                    {load{commitDuration: 10 * millisecond, fixedBytes: 100}, 62500 * time.Microsecond},
@@ -79,7 +84,7 @@ func TestUncommittedBlockDelaysTheNextByAWholeInterval(t *testing.T) {
 	for commitDuration, expected := range map[time.Duration]time.Duration{2 * millisecond: 20 * millisecond, 100 * millisecond: 50 * millisecond} {
 		p := newTestPacer(func() float64 { return 1 })
 		now := load{commitDuration: commitDuration, fixedBytes: 100}.commitBlocks(p, clock.Start, 1000).Add(time.Hour)
-		p.RecordProposal(now, 100, false)
+		p.RecordProposal(now, 100, 1, false)
 		if actual := p.NextProposalTime().Sub(now).Round(millisecond); actual != expected {
 			t.Errorf("with commits of %s, the next block is due after %s, expected %s", commitDuration, actual, expected)
 		}
