@@ -45,6 +45,9 @@ func (t *Table) detachWriter() {
 	}
 	t.writer.copyLookupState(t.store)
 	t.writer.writeHash.Reset()
+	if spare, found := t.spareSlotLogs.Get().(*slotLog); found {
+		t.writer.undo.slotLog = *spare
+	}
 	t.beginWrite()
 	t.store = t.writer
 	if t.cold != nil {
@@ -59,9 +62,9 @@ func (t *Table) attachWriter(parent *Store) uint64 {
 	if t.cold != nil {
 		t.cold.deletions.store = parent
 	}
-	undo := &t.writer.undo
-	parent.undo.changes, parent.undo.data = append(parent.undo.changes, undo.changes...), append(parent.undo.data, undo.data...)
-	undo.changes, undo.data = undo.changes[:0], undo.data[:0]
+	undo := &parent.undo
+	undo.tasks = append(undo.tasks, taskLog{new(t.writer.undo.slotLog), t, len(undo.changes), len(undo.data)})
+	t.writer.undo.slotLog = slotLog{}
 	parent.adoptError(t.writer.err)
 	t.writer.flushWrites()
 	return t.writer.writeHash.Sum64()

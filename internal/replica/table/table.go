@@ -2,6 +2,7 @@ package table
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -17,6 +18,8 @@ type Table struct {
 	buffer *writeBuffer
 	// writer replaces store while a Task has the table.
 	writer *Store
+	// spareSlotLogs holds the buffers of the Tasks of earlier transactions.
+	spareSlotLogs sync.Pool
 
 	isWritten bool // in the open transaction
 	// shadowedKeys are the spilled keys that the open transaction replaced or deleted, with their old values.

@@ -15,10 +15,23 @@ const maxRetainedUndoBytes = 64 << 20
 // undoLog holds what one transaction changed. Each change has an inverse that
 // also restores the free list, provided that later changes are reverted first.
 type undoLog struct {
-	tables  []savedCounters
+	tables []savedCounters
+	slotLog
+	spills []spillChange
+	// tasks has the changes of each Task, in order.
+	tasks []taskLog
+}
+
+type slotLog struct {
 	changes []slotChange
 	data    []byte // the records that were updated or removed, concatenated
-	spills  []spillChange
+}
+
+// taskLog holds the changes of one Task, which follow the first changeCount of the transaction's own, with dataBytes.
+type taskLog struct {
+	*slotLog
+	table                  *Table
+	changeCount, dataBytes int
 }
 
 type savedCounters struct {
@@ -72,8 +85,21 @@ func (u *undoLog) saveChange(t *Table, kind changeKind, entry indexEntry, oldRec
 }
 
 func (u *undoLog) revertEntries(tables []*Table) {
-	data := u.data
-	for _, change := range slices.Backward(u.changes) {
+	own := u.slotLog
+	for _, task := range slices.Backward(u.tasks) {
+		slotLog{own.changes[task.changeCount:], own.data[task.dataBytes:]}.revertChanges(tables)
+		task.revertChanges(tables)
+		own = slotLog{own.changes[:task.changeCount], own.data[:task.dataBytes]}
+	}
+	own.revertChanges(tables)
+	for _, saved := range u.tables {
+		saved.table.counters, saved.table.spillFilter = saved.counters, saved.spillFilter
+	}
+}
+
+func (l slotLog) revertChanges(tables []*Table) {
+	data := l.data
+	for _, change := range slices.Backward(l.changes) {
 		t, oldRecord := tables[change.tableID], data[len(data)-int(change.oldSize):]
 		data = data[:len(data)-len(oldRecord)]
 		class, index := t.splitLocation(change.entry.getLocation())
@@ -93,9 +119,6 @@ func (u *undoLog) revertEntries(tables []*Table) {
 			target.revertFreeSlot(index, oldRecord)
 			t.index.insertEntry(change.entry, t.memory)
 		}
-	}
-	for _, saved := range u.tables {
-		saved.table.counters, saved.table.spillFilter = saved.counters, saved.spillFilter
 	}
 }
 
@@ -141,7 +164,11 @@ func (s *Store) reuseUndoLog() {
 // recycleUndoLog keeps the buffers of u, whose transaction has been committed or reverted.
 func (s *Store) recycleUndoLog(u undoLog) {
 	clear(u.tables)
-	switch empty := (undoLog{tables: u.tables[:0], changes: u.changes[:0], data: u.data[:0]}); {
+	for _, task := range u.tasks {
+		task.changes, task.data = task.changes[:0], task.data[:0]
+		task.table.spareSlotLogs.Put(task.slotLog)
+	}
+	switch empty := (undoLog{tables: u.tables[:0], slotLog: slotLog{u.changes[:0], u.data[:0]}}); {
 	case u.getCapacityBytes() > maxRetainedUndoBytes:
 	case s.spareUndoLog.tables == nil:
 		s.spareUndoLog = empty
