@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// These bound a verifier's tables to 6 MiB and 12 MiB.
-	maxNarrowTables = 8192
+	// These bound a verifier's tables to 24 MiB and 12 MiB.
+	maxNarrowTables = 32768
 	maxWideTables   = 512
 	// A key gets a wide table after minWideUseCount valid signatures, which have then cost
 	// about as much extra as building it. So no sequence of keys can thrash the cache.
