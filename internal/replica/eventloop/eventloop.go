@@ -21,6 +21,8 @@ type Host interface {
 	// RunParallel calls work for each index below count, in any order and
 	// possibly concurrently, and returns when all calls have returned.
 	RunParallel(count int, work func(index int))
+	// RunParallelFirst is RunParallel for the execution of a block. It gets the threads of other calls, except their callers'.
+	RunParallelFirst(count int, work func(index int))
 	// RunInBackground calls work on any thread, and afterwards calls done on
 	// the event loop, followed by the replica's Advance.
 	RunInBackground(work func(), done func(now clock.Reading))
@@ -113,6 +115,11 @@ func (l *Loop) RunWithoutTables(work, done func()) {
 
 // RunParallel is Host.RunParallel.
 func (l *Loop) RunParallel(count int, work func(index int)) { l.host.RunParallel(count, work) }
+
+// RunParallelFirst is Host.RunParallelFirst.
+func (l *Loop) RunParallelFirst(count int, work func(index int)) {
+	l.host.RunParallelFirst(count, work)
+}
 
 // RunTasks calls tasks, possibly concurrently, and waits for all of them.
 func (l *Loop) RunTasks(tasks ...func()) {

@@ -74,7 +74,7 @@ func New(loop *eventloop.Loop, config Config) *Engine {
 	// After a failed read, a query or a vote could report a record as absent.
 	config.Tables.HandleError = loop.Halt
 	config.Tables.Version1Names = version1TableNames
-	config.Ledger.RunParallel = loop.RunParallel
+	config.Ledger.RunParallel = loop.RunParallelFirst
 	e := &Engine{loop: loop, config: config, tables: table.NewStore(config.Tables)}
 	e.ledger = ledger.New(config.Ledger, e.tables, config.Verifier)
 	e.legacy = legacy.New(legacy.Config{

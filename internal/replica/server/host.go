@@ -1,9 +1,6 @@
 package server
 
 import (
-	"runtime"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
@@ -21,29 +18,6 @@ func (s *server) Respond(client session.ClientID, batch *api.ResponseBatch) {
 	if queue := s.streams.findQueue(client); queue != nil {
 		queue.push(batch)
 	}
-}
-
-// RunParallel implements replica.Host. The caller starts with index 0, and waits only
-// for indexes that a worker has started, never for a worker that has no CPU yet.
-func (s *server) RunParallel(count int, work func(index int)) {
-	if count == 0 {
-		return
-	}
-	var lastIndex atomic.Int64
-	var unfinished sync.WaitGroup
-	unfinished.Add(count - 1)
-	runWorker := func() {
-		for index := lastIndex.Add(1); index < int64(count); index = lastIndex.Add(1) {
-			work(int(index))
-			unfinished.Done()
-		}
-	}
-	for range min(count, runtime.GOMAXPROCS(0)) - 1 {
-		go runWorker()
-	}
-	work(0)
-	runWorker()
-	unfinished.Wait()
 }
 
 // RunInBackground implements replica.Host. The replica bounds the number of tasks.

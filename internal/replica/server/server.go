@@ -103,7 +103,8 @@ type server struct {
 
 	backgroundTasks  sync.WaitGroup
 	stageNanoseconds [eventloop.StageCount]atomic.Int64
-	peerQuotas       [label.MaxLedgers][proof.ReplicaCount]sourceQuota
+	parallelRunner
+	peerQuotas [label.MaxLedgers][proof.ReplicaCount]sourceQuota
 
 	// Only the event loop uses these.
 	store       *storage.Store

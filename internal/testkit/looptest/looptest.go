@@ -43,6 +43,9 @@ func (*Host) RunParallel(count int, work func(index int)) {
 	}
 }
 
+// RunParallelFirst is RunParallel.
+func (h *Host) RunParallelFirst(count int, work func(index int)) { h.RunParallel(count, work) }
+
 // RunInBackground queues a task for FinishTasks.
 func (h *Host) RunInBackground(work func(), done func(now clock.Reading)) {
 	h.tasks = append(h.tasks, func() {

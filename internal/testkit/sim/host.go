@@ -46,6 +46,9 @@ func (h host) RunParallel(count int, work func(index int)) {
 	workers.Wait()
 }
 
+// RunParallelFirst is RunParallel.
+func (h host) RunParallelFirst(count int, work func(index int)) { h.RunParallel(count, work) }
+
 // RunInBackground runs work and done at two later times, between calls of the replica.
 func (h host) RunInBackground(work func(), done func(now clock.Reading)) {
 	h.scheduleTask(0, maxBackgroundDelay, work, done)

@@ -29,6 +29,8 @@ func (concurrentHost) RunParallel(count int, work func(index int)) {
 	tasks.Wait()
 }
 
+func (h concurrentHost) RunParallelFirst(count int, work func(index int)) { h.RunParallel(count, work) }
+
 // TestConcurrentStageSeeds shows, under -race, that the event loop reads nothing that a stage owns, and that parallel tasks share nothing.
 func TestConcurrentStageSeeds(t *testing.T) {
 	summary := runAndReportSeeds(t, func(seed uint64, trace io.Writer) (Coverage, error) {
