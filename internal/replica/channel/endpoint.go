@@ -77,6 +77,8 @@ type Endpoint struct {
 
 	queues       []queue
 	pendingSince clock.Instant
+	// nextEntryDue is the earliest dueTime that has not passed, or clock.Never.
+	nextEntryDue clock.Instant
 	verification backgroundVerification
 	// penalties holds the time until which each replica's deliveries are dropped.
 	penalties map[proof.ReplicaID]clock.TokenBucket
@@ -95,8 +97,8 @@ type Endpoint struct {
 // HandleCommit brings it to the last committed block.
 func NewEndpoint(config Config) *Endpoint {
 	return &Endpoint{
-		config: config, options: config.State.options, nextDue: clock.Never, pendingSince: clock.Never, maxForwardBytes: forwardWindowBytes,
-		penalties: map[proof.ReplicaID]clock.TokenBucket{}, ledgerCount: config.State.countLedgers(),
+		config: config, options: config.State.options, nextDue: clock.Never, pendingSince: clock.Never, nextEntryDue: clock.Never,
+		maxForwardBytes: forwardWindowBytes, penalties: map[proof.ReplicaID]clock.TokenBucket{}, ledgerCount: config.State.countLedgers(),
 	}
 }
 

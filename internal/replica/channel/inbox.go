@@ -40,6 +40,8 @@ type entry struct {
 	isSentToLeader bool
 	// readySince is when the delivery could first be applied, or clock.Never.
 	readySince clock.Instant
+	// Before dueTime, the leader starts no block for this delivery alone.
+	dueTime clock.Instant
 }
 
 // queue holds the entries of one channel, in order of FirstSequence.
@@ -168,6 +170,9 @@ func (e *Endpoint) queueDelivery(now clock.Instant, from proof.ReplicaID, delive
 		added.source += proof.ReplicaCount
 	}
 	if e.isLeader() {
+		if !isForwarded && e.canDelayAcknowledgement(peer, delivery) {
+			added.dueTime = now.Add(e.options.AcknowledgeDelay)
+		}
 		e.verification.dueCount++
 		e.verification.dueBytes += len(delivery.Encoded)
 	} else {
@@ -182,9 +187,7 @@ func (e *Endpoint) queueDelivery(now clock.Instant, from proof.ReplicaID, delive
 			e.queues[id].directSenders |= 1 << from.Index
 		}
 	}
-	if isReady(peer, delivery, e.queues[id].hasNewBatches(peer)) {
-		added.readySince, e.pendingSince = now, min(e.pendingSince, now)
-	}
+	e.updateReadiness(now, added, isReady(peer, delivery, e.queues[id].hasNewBatches(peer)))
 	dropCount := e.queues[id].insertEntry(added, 2*e.options.WindowBytes+queuedProofBytes)
 	if dropCount > 0 {
 		e.Counters.DeliveriesRejected += uint64(dropCount)
@@ -192,6 +195,26 @@ func (e *Endpoint) queueDelivery(now clock.Instant, from proof.ReplicaID, delive
 	}
 	e.forwardToLeader()
 	return nil
+}
+
+// canDelayAcknowledgement reports whether delivery has nothing that a client or the channel's window waits for.
+// On a quiet ledger, it would cost a whole block.
+func (e *Endpoint) canDelayAcknowledgement(peer *peerState, delivery *proof.Delivery) bool {
+	return len(delivery.Batches) == 0 && delivery.Certified.Certificate.View <= peer.view &&
+		peer.sentBytes-peer.acknowledgedBytes < uint64(e.options.WindowBytes/acknowledgementsPerWindow)
+}
+
+// updateReadiness takes the result of isReady for queued.
+func (e *Endpoint) updateReadiness(now clock.Instant, queued *entry, isApplicable bool) {
+	switch {
+	case !isApplicable:
+		queued.readySince = clock.Never
+	case now < queued.dueTime && e.isLeader():
+		e.nextEntryDue = min(e.nextEntryDue, queued.dueTime)
+	default:
+		queued.readySince = min(queued.readySince, now)
+	}
+	e.pendingSince = min(e.pendingSince, queued.readySince)
 }
 
 // forwardToLeader makes a follower send the deliveries that have entered the window.
@@ -238,7 +261,7 @@ func (e *Endpoint) SetView(now clock.Instant, view uint64) {
 // pruneQueues drops invalid and obsolete entries. Entries that have become
 // applicable are ready since now.
 func (e *Endpoint) pruneQueues(now clock.Instant) {
-	e.pendingSince = clock.Never
+	e.pendingSince, e.nextEntryDue = clock.Never, clock.Never
 	for index := range e.queues {
 		queue, peer := &e.queues[index], e.getPeer(label.LedgerID(index))
 		queue.entries = slices.DeleteFunc(queue.entries, func(queued *entry) bool {
@@ -250,12 +273,7 @@ func (e *Endpoint) pruneQueues(now clock.Instant) {
 		})
 		hasNewBatches := queue.hasNewBatches(peer)
 		for _, queued := range queue.entries {
-			if isReady(peer, queued.Delivery, hasNewBatches) {
-				queued.readySince = min(queued.readySince, now)
-			} else {
-				queued.readySince = clock.Never
-			}
-			e.pendingSince = min(e.pendingSince, queued.readySince)
+			e.updateReadiness(now, queued, isReady(peer, queued.Delivery, hasNewBatches))
 		}
 	}
 }

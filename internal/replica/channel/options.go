@@ -22,9 +22,10 @@ type Options struct {
 	// they share a certificate and a wake-up. It grows to BusyHoldTime with the
 	// number of batches that the ledger sends.
 	HoldTime, BusyHoldTime time.Duration
-	// AcknowledgeDelay is how long an acknowledgement waits, beyond the hold time, for a batch to carry it.
+	// AcknowledgeDelay is how long an acknowledgement waits, beyond the hold time, for a batch
+	// to carry it. Its receiver then waits as long for another reason to propose a block.
 	AcknowledgeDelay time.Duration
-	// RetransmitTimeout must exceed AcknowledgeDelay plus a round trip and two
+	// RetransmitTimeout must exceed twice the sum of HoldTime and AcknowledgeDelay, plus a round trip and two
 	// commits. Hold times and slow acknowledgements extend it.
 	RetransmitTimeout time.Duration
 	// DeliveryBytes is the size at which a sender starts another delivery.
@@ -41,7 +42,7 @@ func DefaultOptions() Options {
 		UnresponsiveTimeout: 10 * time.Second,
 		HoldTime:            100 * time.Millisecond,
 		BusyHoldTime:        400 * time.Millisecond,
-		AcknowledgeDelay:    300 * time.Millisecond,
+		AcknowledgeDelay:    200 * time.Millisecond,
 		RetransmitTimeout:   time.Second,
 		DeliveryBytes:       256 << 10,
 		WindowBytes:         8 << 20,

@@ -54,13 +54,13 @@ func (e *Endpoint) ClearProposed() {
 	}
 }
 
-// HasUnproposedDelivery reports whether SelectDeliveries may return any.
+// HasUnproposedDelivery reports whether SelectDeliveries may return one that is due.
 func (e *Endpoint) HasUnproposedDelivery() bool {
 	for index := range e.queues {
 		if entries := e.queues[index].entries; len(entries) > 0 {
 			c := cursor{peer: e.getProposedPeer(label.LedgerID(index)), entries: entries}
 			c.findNext()
-			if c.current != nil {
+			if c.current != nil && c.current.dueTime <= e.advancedAt {
 				return true
 			}
 		}

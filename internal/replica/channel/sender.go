@@ -156,9 +156,16 @@ func (e *Endpoint) Advance(now clock.Instant) clock.Instant {
 		e.isForwardDue = false
 		e.forwardToLeader()
 	}
-	if now < e.nextDue {
-		return e.nextDue
+	if now >= e.nextEntryDue {
+		e.pruneQueues(now)
 	}
+	if now >= e.nextDue {
+		e.sendDueDeliveries(now)
+	}
+	return min(e.nextDue, e.nextEntryDue)
+}
+
+func (e *Endpoint) sendDueDeliveries(now clock.Instant) {
 	e.nextDue = clock.Never
 	var overdue []label.LedgerID
 	for index := range e.senders {
@@ -182,7 +189,6 @@ func (e *Endpoint) Advance(now clock.Instant) clock.Instant {
 		e.nextDue = min(e.nextDue, sender.getDueTime())
 	}
 	e.retransmitOverdue(now, overdue)
-	return e.nextDue
 }
 
 // awaitTables repeats Advance between two blocks.
