@@ -45,9 +45,9 @@ func (r *Replica) traceCommit(block *consensus.Block, result *execution.Result) 
 		batch := &result.Inputs.Batches[batchIndex]
 		for index := range batch.Encoded {
 			if id := batch.GetOrderID(index); tracing.IsSampled(&id) {
+				sentHeight, arrival := r.endpoint.FindArrival(batch.Sender, batch.SenderHeight, batch.SendTime)
 				addOrderRecord(&id, tracing.Record{
-					Kind: tracing.KindMessage, Peer: batch.Sender, PeerHeight: batch.SenderHeight, BlockTime: batch.SendTime,
-					Time: convertArrival(r.endpoint.FindArrivalTime(batch.Sender, batch.SenderHeight)),
+					Kind: tracing.KindMessage, Peer: batch.Sender, PeerHeight: sentHeight, BlockTime: batch.SendTime, Time: convertArrival(arrival),
 				})
 			}
 		}

@@ -3,8 +3,10 @@ package channel
 import (
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // A sender that commits more often than its receiver has several deliveries in one of the receiver's blocks.
@@ -102,5 +104,36 @@ func combineRun(run []*entry) *entry {
 	if err != nil {
 		return nil
 	}
-	return &entry{Delivery: delivery, from: first.from, receivedAt: run[len(run)-1].receivedAt, source: first.source, readySince: first.readySince}
+	result := &entry{Delivery: delivery, from: first.from, receivedAt: run[len(run)-1].receivedAt, source: first.source, readySince: first.readySince}
+	for _, part := range run {
+		result.parts = append(append(result.parts, part.parts...),
+			arrival{part.Certified.Header.Height, part.Batches[len(part.Batches)-1].Time, part.receivedAt})
+	}
+	return result
+}
+
+// arrival describes a delivery as its sender made it.
+type arrival struct {
+	height        uint64
+	lastBatchTime receipt.Timestamp
+	receivedAt    clock.Instant
+}
+
+// FindArrival takes a batch with batchTime from a queued delivery under sender's header at height. It returns
+// the height of the header under which the batch first arrived, and when, or height and clock.Never.
+func (e *Endpoint) FindArrival(sender label.LedgerID, height uint64, batchTime receipt.Timestamp) (sentHeight uint64, receivedAt clock.Instant) {
+	sentHeight, receivedAt = height, clock.Never
+	if int(sender) >= len(e.queues) {
+		return sentHeight, receivedAt
+	}
+	for _, queued := range e.queues[sender].entries {
+		found := arrival{height: height, receivedAt: queued.receivedAt}
+		if index := slices.IndexFunc(queued.parts, func(part arrival) bool { return part.lastBatchTime >= batchTime }); index >= 0 {
+			found = queued.parts[index]
+		}
+		if queued.Certified.Header.Height == height && found.receivedAt < receivedAt {
+			sentHeight, receivedAt = found.height, found.receivedAt
+		}
+	}
+	return sentHeight, receivedAt
 }

@@ -87,3 +87,20 @@ func TestDeliveriesOfDishonestLedgerStaySeparate(t *testing.T) {
 		}
 	}
 }
+
+func TestCombinedBatchesKeepTheirArrivals(t *testing.T) {
+	network := newTestNetwork(t, 2, DefaultOptions())
+	leader := network.ledgers[1].getLeader()
+	for range 3 {
+		network.now = network.now.Add(time.Millisecond)
+		network.ledgers[0].commitBlock(true, 1)
+		network.deliverAll(network.takePackets())
+		leader.SelectDeliveries(1 << 20)
+	}
+	for index, batch := range leader.SelectDeliveries(1 << 20)[0].Batches {
+		height, receivedAt := leader.FindArrival(0, 3, batch.Time)
+		if age := network.now.Sub(receivedAt); height != uint64(index+1) || age != time.Duration(2-index)*time.Millisecond {
+			t.Errorf("batch %d arrived %v ago under height %d, expected %d ms and height %d", index, age, height, 2-index, index+1)
+		}
+	}
+}

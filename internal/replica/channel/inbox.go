@@ -42,6 +42,8 @@ type entry struct {
 	readySince clock.Instant
 	// Before dueTime, the leader starts no block for this delivery alone.
 	dueTime clock.Instant
+	// parts describes the deliveries that this one combines.
+	parts []arrival
 }
 
 // queue holds the entries of one channel, in order of FirstSequence.
@@ -281,17 +283,4 @@ func (e *Endpoint) pruneQueues(now clock.Instant) {
 // OldestPending returns since when a queued delivery has been ready for a block.
 func (e *Endpoint) OldestPending() (since clock.Instant, found bool) {
 	return e.pendingSince, e.pendingSince != clock.Never
-}
-
-// FindArrivalTime returns when the first queued delivery with sender's header at height arrived, or clock.Never.
-func (e *Endpoint) FindArrivalTime(sender label.LedgerID, height uint64) clock.Instant {
-	earliest := clock.Never
-	if int(sender) < len(e.queues) {
-		for _, queued := range e.queues[sender].entries {
-			if queued.Certified.Header.Height == height {
-				earliest = min(earliest, queued.receivedAt)
-			}
-		}
-	}
-	return earliest
 }
