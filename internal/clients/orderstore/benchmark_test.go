@@ -35,7 +35,7 @@ func BenchmarkTrades(b *testing.B) {
 		for range writerCount {
 			writers.Go(func() {
 				for startedCount.Add(1) <= int64(b.N/10) {
-					key, record, values := *keyPrefix+rand.Text(), newRecord(time.Now()), make([]byte, requestBytes+outcomeBytes)
+					key, record, values := *keyPrefix+rand.Text(), newRecord(time.Now().Add(filterDeadlineLead)), make([]byte, requestBytes+outcomeBytes)
 					_, _ = rand.Read(values) // It never fails.
 					record.Request = values[:requestBytes]
 					_, findError := store.FindByKey(b.Context(), key)

@@ -21,29 +21,28 @@ const (
 	minFilterBytes, maxFilterBytes      = 2 << 20, 128 << 20
 	// filterMemoryDivisor gives the filter at most this fraction of the memory.
 	filterMemoryDivisor = 64
+	// filterDeadlineLead is the default lifetime of an order. Reading the stored orders with earlier deadlines costs more than it saves.
+	filterDeadlineLead = 30 * time.Second
 	// filterScanKeyCount keys are read at a time, so that the scan does not delay a freeze or Close.
 	filterScanKeyCount = 4096
 )
 
-// keyFilter is a Bloom filter of the database keys of bindings and requests, from lowerBound on. Almost
+// keyFilter is a Bloom filter of the database keys of bindings and requests. Almost
 // every key that the gateway looks up is new, and Pebble would search each memtable and level for it.
 type keyFilter struct {
-	seed       maphash.Seed
-	words      []atomic.Uint64
-	lowerBound []byte
-	// isComplete is set once it has the keys that precede its creation.
-	isComplete atomic.Bool
+	seed  maphash.Seed
+	words []atomic.Uint64
+	// lowerBound is the least key from which on it has all. It falls while the stored keys are added.
+	lowerBound atomic.Pointer[[]byte]
 	keyCount   atomic.Int64
 	// full is closed once keyCount reaches the capacity.
 	full chan struct{}
 }
 
-// newKeyFilter omits the orders whose deadlines have passed, which are most.
 func newKeyFilter(sizeBytes int64) *keyFilter {
-	return &keyFilter{
-		seed: maphash.MakeSeed(), words: make([]atomic.Uint64, sizeBytes/8), full: make(chan struct{}),
-		lowerBound: encodeOrderBound(receipt.NewTimestamp(time.Now())),
-	}
+	filter := &keyFilter{seed: maphash.MakeSeed(), words: make([]atomic.Uint64, sizeBytes/8), full: make(chan struct{})}
+	filter.lowerBound.Store(&[]byte{prefixKey + 1})
+	return filter
 }
 
 func (f *keyFilter) locateKey(key []byte) (word *atomic.Uint64, mask uint64) {
@@ -74,7 +73,7 @@ func (f *keyFilter) addKey(key []byte) {
 
 // excludesKey reports that no generation has key.
 func (f *keyFilter) excludesKey(key []byte) bool {
-	if !f.isComplete.Load() || !isFilteredKey(key) || bytes.Compare(key, f.lowerBound) < 0 {
+	if !isFilteredKey(key) || bytes.Compare(key, *f.lowerBound.Load()) < 0 {
 		return false
 	}
 	word, mask := f.locateKey(key)
@@ -86,7 +85,7 @@ func (d *database) maintainFilter(filter *keyFilter) {
 	maxBytes := min(heapsize.ReadUsableBytes()/filterMemoryDivisor, maxFilterBytes)
 	for {
 		if err := d.loadFilter(filter); err != nil {
-			return // All lookups then search the database, and report its damage.
+			return // Lookups below the bound then search the database, and report its damage.
 		}
 		select {
 		case <-d.closing:
@@ -104,25 +103,27 @@ func (d *database) maintainFilter(filter *keyFilter) {
 	}
 }
 
-// loadFilter adds the stored keys to filter. It leaves a filter that they fill incomplete.
-func (d *database) loadFilter(filter *keyFilter) (err error) {
-	for start := filter.lowerBound; start != nil; {
-		start, err = d.scanKeys(start, filter.addKey)
+// loadFilter adds the stored keys until filter is full. It descends, so that the bindings come first.
+func (d *database) loadFilter(filter *keyFilter) error {
+	start := encodeOrderBound(receipt.NewTimestamp(time.Now().Add(filterDeadlineLead)))
+	for end := *filter.lowerBound.Load(); !bytes.Equal(start, end); {
 		select {
 		case <-filter.full:
-			return err
+			return nil
 		default:
 		}
+		next, err := d.scanKeys(start, end, filter.addKey)
 		if err != nil {
 			return err
 		}
+		end = next
+		filter.lowerBound.Store(&next)
 	}
-	filter.isComplete.Store(true)
 	return nil
 }
 
-// scanKeys visits at least the keys of all generations from start up to next, which is nil after the last.
-func (d *database) scanKeys(start []byte, visit func(key []byte)) (next []byte, _ error) {
+// scanKeys visits at least the keys of all generations from next up to end. next is not below start.
+func (d *database) scanKeys(start, end []byte, visit func(key []byte)) (next []byte, _ error) {
 	d.usage.RLock()
 	defer d.usage.RUnlock()
 	if d.isClosed.Load() {
@@ -131,18 +132,18 @@ func (d *database) scanKeys(start []byte, visit func(key []byte)) (next []byte, 
 	if err := d.committer.checkProgress(); err != nil { // A failed freeze can leave a generation closed.
 		return nil, err
 	}
+	next = start
 	for _, scanned := range append([]generation{{db: d.db}}, d.frozen...) {
-		iterator, err := scanned.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: next})
+		iterator, err := scanned.db.NewIter(&pebble.IterOptions{LowerBound: next, UpperBound: end})
 		if err != nil {
 			return nil, err
 		}
-		isValid := iterator.First()
-		for count := 0; isValid && count < filterScanKeyCount; count++ {
+		for count, isValid := 1, iterator.Last(); isValid; count, isValid = count+1, iterator.Prev() {
 			visit(iterator.Key())
-			isValid = iterator.Next()
-		}
-		if isValid {
-			next = slices.Clone(iterator.Key())
+			if count == filterScanKeyCount {
+				next = slices.Clone(iterator.Key())
+				break
+			}
 		}
 		if err := errors.Join(iterator.Error(), iterator.Close()); err != nil {
 			return nil, err

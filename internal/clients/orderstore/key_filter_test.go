@@ -1,11 +1,14 @@
 package orderstore
 
 import (
+	"bytes"
 	"fmt"
 	"reflect"
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // waitForFilter returns the filter of store once it is complete and is not previous.
@@ -15,7 +18,7 @@ func waitForFilter(store *Store, previous *keyFilter) *keyFilter {
 		d.usage.RLock()
 		filter := d.filter
 		d.usage.RUnlock()
-		if filter != previous && filter.isComplete.Load() {
+		if filter != previous && bytes.Compare(*filter.lowerBound.Load(), encodeOrderBound(receipt.NewTimestamp(time.Now().Add(filterDeadlineLead)))) <= 0 {
 			return filter
 		}
 	}
