@@ -69,6 +69,7 @@ func New(config Config, host Host, store Store, now clock.Reading) (*Replica, er
 	r.sessions = session.NewRegistry(options.MaxPendingBytes, r.sendResponse)
 	r.pacer = pacing.NewPacer(pacing.Config{
 		BlockInterval: options.BlockInterval, MaxBlockInterval: options.MaxBlockInterval, GetIdleCPURatio: config.GetIdleCPURatio,
+		CountActivePeers: r.endpoint.CountActivePeers,
 	})
 	err := r.startFromStore()
 	if err != nil {

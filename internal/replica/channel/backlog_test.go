@@ -48,3 +48,15 @@ func TestRepeatedAndEarlyDeliveriesHaveNoNewMessages(t *testing.T) {
 		t.Errorf("the new messages have %v bytes, expected %v", sizes, expected)
 	}
 }
+
+func TestPeerIsActiveOnlyAfterRecentBatches(t *testing.T) {
+	receiver, follower := queueDeliveries(t)
+	for _, step := range []struct{ blockCount, expectedCount int }{{0, 0}, {64, 1}, {1, 0}} {
+		for range step.blockCount {
+			receiver.commitBlock(false)
+		}
+		if count := follower.CountActivePeers(); count != step.expectedCount {
+			t.Errorf("%d peers are active at height %d, expected %d", count, receiver.certified.Header.Height, step.expectedCount)
+		}
+	}
+}

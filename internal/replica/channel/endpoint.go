@@ -133,3 +133,14 @@ func (e *Endpoint) ListHeadBlocks() (heights []uint64) {
 	}
 	return heights
 }
+
+// CountActivePeers returns how many peers have delivered batches in the last activeBlockCount blocks.
+func (e *Endpoint) CountActivePeers() (peerCount int) {
+	const activeBlockCount = 64
+	for index := range e.peers {
+		if height := e.peers[index].linkedAtHeight; height > 0 && e.certified.Header.Height-height < activeBlockCount {
+			peerCount++
+		}
+	}
+	return peerCount
+}

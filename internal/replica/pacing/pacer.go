@@ -35,6 +35,10 @@ const (
 	blockDeliveryCount   = 16
 	quietBytesPerSecond  = 350 << 10
 	minWeight, maxWeight = 0.4, 1.5
+	// Those values suit up to calibratedPeerCount peers. With more, the same load is spread over more blocks and deliveries,
+	// so the interval grows in proportion, but only as far as keeps a sale's four blocks within a second (journal/network-size.md).
+	calibratedPeerCount  = 40
+	maxStretchedInterval = 110 * time.Millisecond
 
 	// averagedBlockCount is the time constant of the moving averages.
 	averagedBlockCount = 8
@@ -47,6 +51,8 @@ type Config struct {
 	// GetIdleCPURatio returns the fraction of the machine's CPU time that was recently idle,
 	// or 0 if that is unknown. Nil means 0.
 	GetIdleCPURatio func() float64
+	// CountActivePeers returns how many ledgers have recently sent messages. Nil means 0.
+	CountActivePeers func() int
 }
 
 // Pacer is the leader's token bucket for proposals. A block has a fixed cost of milliseconds
@@ -93,8 +99,18 @@ func (p *Pacer) computeInterval(payloadBytes int) time.Duration {
 
 	spareRatio := max(cmp.Or(p.getIdleRatio(), assumedIdleRatio)-saturatedIdleRatio, 0)
 	forLoad := time.Duration(float64(p.config.MaxBlockInterval) * math.Exp2(-spareRatio/halvingIdleRatio) * p.computeWeight())
+	forLoad = p.stretchInterval(forLoad)
 	forLoad = min(max(forLoad, p.commitDuration/commitDivisor), p.commitDuration*commitFactor)
 	return min(max(forPayload, forLoad), p.config.MaxBlockInterval)
+}
+
+// stretchInterval returns interval, or more in a large network.
+func (p *Pacer) stretchInterval(interval time.Duration) time.Duration {
+	if p.config.CountActivePeers == nil {
+		return interval
+	}
+	limit := time.Duration(float64(maxStretchedInterval) * min(p.computeWeight(), 1))
+	return max(interval, min(interval*time.Duration(p.config.CountActivePeers())/calibratedPeerCount, limit))
 }
 
 // computeWeight returns 1 for a quiet ledger whose blocks have blockDeliveryCount deliveries.

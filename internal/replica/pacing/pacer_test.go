@@ -17,6 +17,7 @@ type load struct {
 	fixedBytes, bytesPerSecond int
 	// extraDeliveryCount is the number of its deliveries above blockDeliveryCount.
 	extraDeliveryCount int
+	activePeerCount    int
 	isFull             bool
 }
 
@@ -40,6 +41,7 @@ func (l load) commitBlocks(p *Pacer, start clock.Instant, blockCount int) clock.
 // measureInterval returns the time between blocks once the initial burst has ended.
 func (l load) measureInterval() time.Duration {
 	p := newTestPacer(func() float64 { return l.idleRatio })
+	p.config.CountActivePeers = func() int { return l.activePeerCount }
 	start := l.commitBlocks(p, clock.Start.Add(time.Hour), 1000)
 	return l.commitBlocks(p, start, 1).Sub(start)
 }
@@ -55,6 +57,14 @@ func TestIntervalFollowsTheLoad(t *testing.T) {
 		"a quiet ledger on a saturated machine": {load{idleRatio: saturatedIdleRatio, commitDuration: 40 * millisecond, fixedBytes: 100}, 250 * millisecond},
 		"a busy ledger on a saturated machine":  {load{idleRatio: saturatedIdleRatio, commitDuration: 40 * millisecond, bytesPerSecond: busyRate}, 125 * millisecond},
 		"the busiest ledger there":              {load{idleRatio: 0.01, commitDuration: 40 * millisecond, bytesPerSecond: 100 * busyRate}, 100 * millisecond},
+		"80 peers on a half idle machine": {
+			load{idleRatio: saturatedIdleRatio + 3*halvingIdleRatio, commitDuration: 20 * millisecond, activePeerCount: 80}, 62500 * time.Microsecond,
+		},
+		"200 peers on a half idle machine": {
+			load{idleRatio: saturatedIdleRatio + 3*halvingIdleRatio, commitDuration: 20 * millisecond, activePeerCount: 200}, maxStretchedInterval,
+		},
+		"200 peers on a saturated machine": {load{idleRatio: saturatedIdleRatio, commitDuration: 40 * millisecond, activePeerCount: 200}, 250 * millisecond},
+		"200 peers on a dedicated machine": {load{idleRatio: 1, commitDuration: 2 * millisecond, bytesPerSecond: busyRate, activePeerCount: 200}, 20 * millisecond},
 		"a quiet ledger on a busy machine": {
 			load{idleRatio: saturatedIdleRatio + 2*halvingIdleRatio, commitDuration: 10 * millisecond, bytesPerSecond: quietRate}, 62500 * time.Microsecond,
 		},
