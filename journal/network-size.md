@@ -105,6 +105,28 @@ Not built:
 - **Closing idle connections.** The next load would start with 80,000 handshakes, and an idle connection costs only its memory.
 - **Avoiding simultaneous dials.** When a whole network starts at once, about half of the pairs get two connections. 256 ledgers still start in 20 s on 32 cores, and then use 0.87 cores and 28 GiB.
 
+## 200 ledgers at 100,000/s
+
+At `00a69c83`, with the retransmissions fixed, 40 machines of 8 cores without IFMA carried 100,000/s for 15 s at a p50 of 290 ms and a p99 of 600, with no retransmission.
+The replicas used 1,120 µs per transfer, against about 450 for 40 ledgers, which **misses** the target of twice that. Each second had 3,100 blocks, 120,000 deliveries and 210,000 frames.
+Combining took 14% of the deliveries out of the small ledgers' blocks.
+
+| Share of 120 small replicas' profile | % |
+|---|---|
+| Checking deliveries; owners' signatures | 17; 8 |
+| Execution, without signatures | about 15 |
+| Log and mark | 6 |
+| Sending and reading frames | 7 |
+| Archive and snapshots | 6 |
+| Gossip, without reading it | 4 |
+| Metrics, which that run scraped every second | 3 |
+
+No part of the channels or gossip is near a fifth. Two rules caused the excess. Only 35% of those blocks had a [partial lock](partial-checks.md), so most signatures were checked four times.
+And the machines were 40% idle, so each small ledger made 15 blocks a second.
+
+The interval for a machine's load now grows with the number of active peers above 40, up to 110 ms. By the model above, 110 ms gives 1,800 blocks and 92,000 deliveries, and we estimate a p99 of 800 ms.
+A fixed floor would also have slowed dedicated and idle machines. 90 ledgers on 8 cores show no difference, because they are past that interval at any load that keeps over 40 peers active.
+
 ## Detection
 
 `tessera-chaos demo equivocation --ledgers 8 --descendants 100000 --lie header-fork`, which only gossip can detect, alternated with `cc5b5a37`:
@@ -113,3 +135,6 @@ Not built:
 |---|---|---|
 | Honest replicas | 964; 1,464; 977 | 1,091; 481; 921 |
 | A lying replica in each ledger | 1,287; 1,230; 842 | 1,273; 307; 1,196 |
+
+With 10 ledgers at 3,000/s, the worst second's p99 was 935, 1,016 and 1,024 ms for a killed, paused and cut-off leader, against 745, 778 and 1,491 at `cc5b5a37`. That is one run each, on
+cores so busy that the p99 before the fault was 620 to 780 ms, and with a new pacing rule in between.
