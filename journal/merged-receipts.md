@@ -5,6 +5,28 @@
 Trades often merge ten ledgers, and at `877c948` such traffic ran at a fifth of the standard rate. The aim was three times that release's rate for two shapes, on 10 ledgers and 8 cores:
 transfers of receipts with ten issuers, and 30% merges of ten ledgers. Rules version 4 started no faster. At `cc5b5a37` they ran at 3,954 and 4,393 orders/s, and the release at 3,176 and 5,067 (one run each).
 
+## Result
+
+**Both aims are missed: the rates are 1.4 to 1.6 times the release's.** Commit `27f6c01e` alternated with `877c948` on 8 cores of an otherwise idle AMD EPYC without IFMA. It includes other work's changes to pacing, compaction and execution.
+The host delayed the first pair. No operation failed, and no view changed. A rate includes the time to finish the last orders.
+
+| Shape | Offered/s | `877c948`, orders/s | `27f6c01e` | Ratio of the medians | p99 of `877c948`, s | p99 of `27f6c01e` |
+|---|---|---|---|---|---|---|
+| Ten issuers, 6 s | 8,000 | 3,213; 4,173; 4,323 | 3,828; 6,538; 7,131 | 1.57 | 7.7; 7.3; 6.6 | 8.8; 2.7; 1.7 |
+| Ten issuers, 4 s | 16,000 | 3,266; 4,500; 4,841 | 4,156; 6,239; 6,592 | 1.39 | 11.4; 8.3; 8.3 | 10.2; 6.1; 4.7 |
+| 30% merges, 6 s; the p99 is that of the merges | 12,000 | 4,838; 6,691; 7,161 | 6,822; 10,950; 11,179 | 1.64 | 13.6; 8.3; 6.8 | 8.0; 2.3; 0.8 |
+
+With merges, the last two runs nearly kept up with the offered rate, so they do not show the maximum. They used 7.1 and 7.5 of the 8 cores, so it is not much higher. With ten issuers the replicas take about
+1,050 µs per order, and the cores are the limit. Without IFMA a signature check costs more than below; that machine was not profiled.
+
+The traces came from a script. These commands give the same shapes, except that a transfer draws its receipt at random instead of in turn:
+
+```sh
+run_shape() { taskset -c 0-7 bin/measure -ledgers 10 -uniform -only-orders -hot-percent 100 -seconds 6 "$@"; }
+run_shape -receipts 16000 -issuers 10 -rate 8000
+run_shape -receipts 140000 -merge-percent 30 -rate 12000
+```
+
 ## Where the time went
 
 These are merged profiles of all 40 replicas at `cc5b5a37`, in % of their CPU time. The load generator took another 5 to 7%, so the ten watches and proofs per order were not the limit.
@@ -71,6 +93,7 @@ Baskets from one source gain the least. Their profile is flat: a third is the ru
 
 ## What remains
 
+- **A merge now costs about what its ten transfers would, and each issuer what it does in a single transfer.** Beyond the items below, both shapes gain only as a single transfer does, or by fewer checks.
 - **Each source of a basket still gets the whole request.** A receipt in a basket from ten sources costs about three times what one from a single source does. An abbreviated request needs the sources' input counts in the
   signed header, or anyone could get the order refused by sending a source too few items. Feeds and cancellations also read the other items' owners. It was not built.
 - **A refused basket's partial `Return` and `Restore` go whole to each issuer,** because their authors lack the tree of the items.
