@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/block"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/issuer"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -27,6 +28,8 @@ const (
 	largeOrderWeight = 4
 	// partitionBudgetPercent leaves a part of the budget to the serial phase, so that later inputs cannot starve its oldest ones.
 	partitionBudgetPercent = 75
+	// outputsPerWrite is the number of inputs whose outputs take as long to pass on as one table write.
+	outputsPerWrite = 4
 	// prefetchWindow is the number of inputs whose records are prefetched together. Those of more would not fit in the first-level cache and TLB.
 	prefetchWindow = 16
 )
@@ -169,15 +172,15 @@ func (l *Ledger) discardStaleSteps(active []*partition) {
 }
 
 func (l *Ledger) mergePartitions(active []*partition) {
-	contexts := make([]*block.Context, len(active))
+	contexts, issuers := make([]*block.Context, len(active)), make([]*issuer.Rules, len(active))
 	outputs := table.Task{Run: func() { l.copyOutputs(active) }}
 	for position, p := range active {
 		executedCount := len(l.routes[p.index]) - len(p.discarded)
 		l.ParallelInputCount, l.DiscardedInputCount = l.ParallelInputCount+uint64(executedCount), l.DiscardedInputCount+uint64(len(p.discarded))
-		contexts[position], outputs.Cost, l.routes[p.index] = p.context, outputs.Cost+executedCount, append(l.routes[p.index][:0], p.discarded...)
-		l.issuer.MergeExports(p.issuer)
+		contexts[position], outputs.Cost, l.routes[p.index] = p.context, outputs.Cost+executedCount/outputsPerWrite, append(l.routes[p.index][:0], p.discarded...)
+		issuers[position] = p.issuer
 	}
-	l.context.MergePartitions(contexts, outputs, l.config.RunParallel)
+	l.context.MergePartitions(contexts, []table.Task{outputs, l.issuer.NewExportsTask(issuers)}, l.config.RunParallel)
 }
 
 // copyOutputs restores the order of the inputs, in which the archive compresses best. No step has read what another partition has written.

@@ -18,7 +18,7 @@ type Task struct {
 }
 
 // RunTasks runs tasks concurrently through runParallel, in the open transaction. Their tables must
-// differ. One task may have no Table, and use any table that no other task has. The
+// differ. Of the tasks without a Table, one may use any table that no other task has. The
 // write digest depends on neither their order nor their timing.
 func (s *Store) RunTasks(tasks []Task, runParallel func(count int, work func(index int))) {
 	s.FinishPrefetches()

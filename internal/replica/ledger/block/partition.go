@@ -29,12 +29,17 @@ func (c *Context) RevertToMark(mark Mark) {
 }
 
 // MergePartitions is that of state.State, and also takes over the work, the OwnerKeys and HasUndecidedOrder of partitions.
-func (c *Context) MergePartitions(partitions []*Context, other table.Task, runParallel func(count int, work func(index int))) {
+func (c *Context) MergePartitions(partitions []*Context, others []table.Task, runParallel func(count int, work func(index int))) {
+	others = append(others, table.Task{Run: func() {
+		for _, partition := range partitions {
+			c.OwnerKeys = append(c.OwnerKeys, partition.OwnerKeys...)
+		}
+	}})
 	states := make([]*state.State, len(partitions))
 	for index, partition := range partitions {
 		states[index] = partition.State
-		c.workBytes, c.OwnerKeys = c.workBytes+partition.workBytes, append(c.OwnerKeys, partition.OwnerKeys...)
+		c.workBytes += partition.workBytes
 		c.HasUndecidedOrder = c.HasUndecidedOrder || partition.HasUndecidedOrder
 	}
-	c.State.MergePartitions(states, other, runParallel)
+	c.State.MergePartitions(states, others, runParallel)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/message"
 )
 
@@ -42,12 +43,17 @@ func (r *Rules) recordExport(input *message.ReceiptVersion) {
 	}
 }
 
-// MergeExports takes over those that partition has recorded, also in the steps that it has discarded.
-func (r *Rules) MergeExports(partition *Rules) {
-	for index := range partition.bufferedExports {
-		r.recordExport(&partition.bufferedExports[index])
-	}
-	partition.bufferedExports = partition.bufferedExports[:0]
+// NewExportsTask returns a task that takes over those that partitions have recorded, also in discarded steps. It uses no table.
+func (r *Rules) NewExportsTask(partitions []*Rules) table.Task {
+	registrySize := r.entries.Heads.Len()
+	return table.Task{Run: func() {
+		for _, partition := range partitions {
+			for index := range partition.bufferedExports {
+				r.secondSpends.addExport(&partition.bufferedExports[index], registrySize)
+			}
+			partition.bufferedExports = partition.bufferedExports[:0]
+		}
+	}}
 }
 
 func (f *secondSpendFilter) addExport(input *message.ReceiptVersion, registrySize int) {

@@ -56,13 +56,18 @@ func (s *State) RevertToMark(mark PartitionMark) {
 	s.Deadlines.buffered, s.Retention.buffered = s.Deadlines.buffered[:mark.deadlineBytes], s.Retention.buffered[:mark.retentionBytes]
 }
 
-// MergePartitions applies the buffered changes of partitions through runParallel. other runs meanwhile, and may use the tables that s lacks.
-func (s *State) MergePartitions(partitions []*State, other table.Task, runParallel func(count int, work func(index int))) {
+// MergePartitions applies the buffered changes of partitions through runParallel. others run meanwhile, and one of them may use the tables that s lacks.
+func (s *State) MergePartitions(partitions []*State, others []table.Task, runParallel func(count int, work func(index int))) {
 	views := make([]*table.Partition, len(partitions))
 	for index, partition := range partitions {
 		views[index] = partition.partition
 	}
-	tasks := append(s.Store.ListMergeTasks(views), other)
+	tasks := append(s.Store.ListMergeTasks(views), others...)
+	tasks = append(tasks, table.Task{Run: func() {
+		for _, partition := range partitions {
+			s.mergeTimersAndPins(partition)
+		}
+	}})
 	var groupTimers [3][]groupTimer
 	for role, decisions := range s.listDecisionStores() {
 		tasks = append(tasks, table.Task{Table: decisions.batches, Run: func() {
@@ -77,11 +82,9 @@ func (s *State) MergePartitions(partitions []*State, other table.Task, runParall
 			s.scheduleGroupPruning(timer)
 		}
 	}
-	for _, partition := range partitions {
-		s.mergeTimersAndPins(partition)
-	}
 }
 
+// mergeTimersAndPins uses no table.
 func (s *State) mergeTimersAndPins(partition *State) {
 	s.Deadlines.mergeTimers(partition.Deadlines.buffered)
 	s.Retention.mergeTimers(partition.Retention.buffered)
