@@ -179,7 +179,7 @@ func (a *Archive) getReadableRoot() (*root, error) {
 	if current == nil {
 		return nil, fmt.Errorf("%w: the replica has not read its root yet", storage.ErrUnavailable)
 	}
-	return current, nil
+	return current, wrapAsUnavailable(a.checkChain(current))
 }
 
 // wrapAsUnavailable hides the cause from errors.Is, so that no caller takes it for a fact about the history.

@@ -41,6 +41,8 @@ type caches struct {
 	decodedFrames cache[*decodedFrame]
 	// verificationTimes has when a local file was last read back.
 	verificationTimes cache[time.Time]
+	// ownHeaders has hashes that are known to be of the replica's own chain.
+	ownHeaders cache[struct{}]
 	// decodeSlots and prefetchSlots bound the cores and the requests that readers take.
 	decodeSlots, prefetchSlots chan struct{}
 }
@@ -49,6 +51,6 @@ func newCaches() caches {
 	return caches{
 		files: newCache[*storedFile](128), shardTables: newCache[*table](512), pages: newCache[[]byte](256),
 		frames: newCache[[]byte](32), decodedFrames: newCache[*decodedFrame](4), verificationTimes: newCache[time.Time](1024),
-		decodeSlots: make(chan struct{}, 2), prefetchSlots: make(chan struct{}, 24),
+		ownHeaders: newCache[struct{}](64), decodeSlots: make(chan struct{}, 2), prefetchSlots: make(chan struct{}, 24),
 	}
 }

@@ -205,12 +205,12 @@ func TestFetchedBlocksMustMatchCertifiedHeaders(t *testing.T) {
 	r.config.VerifyCertificate = func(*proof.CertifiedHeader) error { return proof.ErrInvalidCertificate }
 	requireError(t, r.checkHeight(1), storage.ErrUnavailable)
 	r.restart()
-	forged := makeEntry(0, 1)
+	forged := makeEntry(0, forkHeight)
 	requireNoError(t, r.verifyEntry(&forged, false))
 	if r.verifyEntry(&forged, true) == nil {
 		t.Error("a block that its header does not cover is accepted")
 	}
-	forged.Events = makeEntry(1, 1).Events
+	forged.Events = makeEntry(1, forkHeight).Events
 	if r.verifyEntry(&forged, false) == nil {
 		t.Error("other events are accepted")
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
@@ -27,6 +28,7 @@ const (
 	sharedKey      = 7
 	retentionBytes = 256 << 10
 	blockInterval  = 10
+	forkHeight     = 1001
 )
 
 func TestMain(m *testing.M) {
@@ -46,13 +48,34 @@ func requireError(t testing.TB, err, expected error) {
 	}
 }
 
-// makeEntry returns other blocks for each chain.
+// headerHashes caches getHeaderHash by chain and height.
+var headerHashes sync.Map
+
+func getHeaderHash(chain byte, height uint64) proof.Hash {
+	key := [2]uint64{uint64(chain), height}
+	if hash, isCached := headerHashes.Load(key); isCached {
+		return hash.(proof.Hash)
+	}
+	if height == 0 {
+		return proof.Hash{}
+	}
+	certified, _ := proof.ParseCertifiedHeader(makeEntry(chain, height).CertifiedHeader)
+	headerHashes.Store(key, certified.Header.Hash())
+	return certified.Header.Hash()
+}
+
+// makeEntry returns other blocks for each chain, from forkHeight on.
 func makeEntry(chain byte, height uint64) storagetypes.Entry {
+	if height < forkHeight {
+		chain = 0
+	}
 	contents := make([]byte, 300)
 	_, _ = rand.NewChaCha8([32]byte{chain, byte(height), byte(height >> 8), byte(height >> 16)}).Read(contents)
 	events := blockdata.Events{Encoded: codec.AppendBytes(nil, contents[:100])}
 	_ = events.BuildTree()
-	certified := proof.CertifiedHeader{Header: proof.Header{Height: height, Time: receipt.Timestamp(height * blockInterval), EventsRoot: events.Root()}}
+	certified := proof.CertifiedHeader{Header: proof.Header{
+		Height: height, Parent: getHeaderHash(chain, height-1), Time: receipt.Timestamp(height * blockInterval), EventsRoot: events.Root(),
+	}}
 	certified.Certificate.Signers = 0b111
 	return storagetypes.Entry{Height: height, Time: int64(certified.Header.Time), Block: contents[100:], CertifiedHeader: certified.AppendTo(nil), Events: events.Encoded}
 }

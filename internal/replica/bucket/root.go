@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
@@ -32,6 +33,8 @@ type root struct {
 	FirstTimes map[uint64]int64 `json:"first_times"`
 	// LastHeader is the hash of the highest block's header.
 	LastHeader []byte `json:"last_header"`
+	// GapHeaders has an earlier LastHeader by the height after it, until Blocks has that height.
+	GapHeaders map[uint64][]byte `json:"gap_headers,omitempty"`
 
 	// Runs ascend and are disjoint.
 	Runs []run      `json:"runs"`
@@ -42,6 +45,10 @@ type root struct {
 	// name is empty for a root that was never written.
 	name    string
 	encoded []byte
+}
+
+func newEmptyRoot(owner string) *root {
+	return &root{Version: formatVersion, Owner: owner, Lineage: rand.Uint64()}
 }
 
 func parseRoot(encoded []byte) (*root, error) {
@@ -66,6 +73,7 @@ func (r *root) deriveSuccessor(change func(*root)) (*root, error) {
 	next.Blocks, next.Runs, next.Jobs, next.Garbage = slices.Clone(r.Blocks), slices.Clone(r.Runs), slices.Clone(r.Jobs), slices.Clone(r.Garbage)
 	next.Generation, next.FirstTimes = r.Generation+1, map[uint64]int64{}
 	maps.Copy(next.FirstTimes, r.FirstTimes)
+	next.GapHeaders = maps.Clone(r.GapHeaders)
 	change(&next)
 	encoded, err := json.Marshal(&next)
 	next.setEncoding(encoded)
@@ -74,11 +82,22 @@ func (r *root) deriveSuccessor(change func(*root)) (*root, error) {
 
 func (r *root) addBlocks(heights storage.HeightRange, firstTime int64, lastHeader proof.Hash) {
 	if heights.EndHeight > r.Blocks.GetEndHeight() {
-		r.LastHeader = lastHeader[:]
+		r.GapHeaders, r.LastHeader = r.collectEndHeaders(), lastHeader[:]
 	}
 	r.Blocks.AddRange(heights)
 	r.FirstTimes[heights.FirstHeight] = firstTime
 	maps.DeleteFunc(r.FirstTimes, func(height uint64, _ int64) bool { return r.Blocks.Contains(height - 1) })
+	maps.DeleteFunc(r.GapHeaders, func(height uint64, _ []byte) bool { return r.Blocks.Contains(height) })
+}
+
+// collectEndHeaders returns GapHeaders together with LastHeader.
+func (r *root) collectEndHeaders() map[uint64][]byte {
+	headers := map[uint64][]byte{}
+	maps.Copy(headers, r.GapHeaders)
+	if len(r.Blocks) > 0 {
+		headers[r.Blocks.GetEndHeight()] = r.LastHeader
+	}
+	return headers
 }
 
 // collectIndexedHeights omits the runs of a release with other index keys.

@@ -1,11 +1,9 @@
 package bucket
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"path"
 	"slices"
 	"strings"
@@ -13,15 +11,11 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/objectstore"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
-	"github.com/tevora-clearing/tessera/proof"
 )
 
 const rootCheckInterval = 15 * time.Second
 
-var (
-	errCatchingUp = errors.New("the replica's log has not reached the end of its bucket")
-	errForked     = errors.New("archive_url has other blocks than this replica, so a copy of the network or an earlier chain has written it; give this one another archive_url")
-)
+var errCatchingUp = errors.New("the replica's log has not reached the end of its bucket")
 
 func (a *Archive) watchRoot() (pause time.Duration, _ error) {
 	_, err := a.refreshRoot()
@@ -47,6 +41,9 @@ func (a *Archive) synchronizeRoot() (objects []objectstore.Object, err error) {
 		defer a.stateMutex.Unlock()
 		a.rootErr = err
 	}()
+	if err := a.maybeDiscardForkedRoot(); err != nil {
+		return nil, err
+	}
 	objects, err = a.config.Objects.ListAllObjects(a.ctx, rootDirectory)
 	if err != nil {
 		return nil, err
@@ -59,7 +56,7 @@ func (a *Archive) synchronizeRoot() (objects []objectstore.Object, err error) {
 	case later != nil:
 		return objects, a.adoptRoot(later)
 	case current == nil:
-		a.setRoot(&root{Version: formatVersion, Owner: a.config.Owner, Lineage: rand.Uint64()})
+		a.setRoot(newEmptyRoot(a.config.Owner))
 		return objects, nil
 	default:
 		return objects, a.restoreRootCopies(objects, current)
@@ -87,33 +84,18 @@ func (a *Archive) findLaterRoot(objects []objectstore.Object, current *root) (*r
 	return nil, nil
 }
 
-// adoptRoot waits until the replica's own chain has reached the root's last block, and compares them if it has that block.
+// adoptRoot waits until the replica's own chain has reached the root's last block.
 func (a *Archive) adoptRoot(later *root) error {
 	lastHeight := later.Blocks.GetEndHeight() - 1
 	if lastHeight > a.store.CommittedHeight() {
 		return fmt.Errorf("the bucket ends at height %d, but the replica has only %d", lastHeight, a.store.CommittedHeight())
 	}
-	if a.store.HasLocalBlock(lastHeight) {
-		header, err := a.readHeaderHash(lastHeight)
-		if err != nil {
-			return err
-		}
-		if !bytes.Equal(header[:], later.LastHeader) {
-			return fmt.Errorf("%w: they differ at height %d", errForked, lastHeight)
-		}
+	if err := a.checkChain(later); err != nil {
+		return err
 	}
 	a.config.Logger.Info("using the history in archive_url", "first_height", later.Blocks[0].FirstHeight, "last_height", lastHeight)
 	a.scrubber.requestAudit()
 	return a.saveRoot(later)
-}
-
-func (a *Archive) readHeaderHash(height uint64) (proof.Hash, error) {
-	encoded, _, err := a.store.ReadCommit(height)
-	if err != nil {
-		return proof.Hash{}, err
-	}
-	certified, err := proof.ParseCertifiedHeader(encoded)
-	return certified.Header.Hash(), err
 }
 
 func (a *Archive) saveRoot(next *root) error {

@@ -41,19 +41,19 @@ func (a *Archive) advanceUploads() (pause time.Duration, _ error) {
 
 // uploadBacklog records the files that succeed, even if others fail.
 func (a *Archive) uploadBacklog() (fileCount int, _ error) {
-	if len(a.store.ListUploadBacklog(1)) == 0 {
+	if current := a.root.Load(); len(a.store.ListUploadBacklog(1)) == 0 && (current == nil || a.checkChain(current) == nil) {
 		return 0, nil
 	}
 	if _, err := a.refreshRoot(); err != nil {
 		return 0, err
 	}
 	files := a.store.ListUploadBacklog(maxUploadBatch)
-	lastHeaders, errs := make([]proof.Hash, len(files)), make([]error, len(files))
+	lastHeaders, errs := make([]proof.Header, len(files)), make([]error, len(files))
 	var uploads errgroup.Group
 	uploads.SetLimit(uploadConcurrency)
 	for index, file := range files {
 		uploads.Go(func() error {
-			lastHeaders[index], errs[index] = a.readHeaderHash(file.UsedHeights.EndHeight - 1)
+			lastHeaders[index], errs[index] = a.readHeader(file.UsedHeights.EndHeight - 1)
 			if errs[index] == nil {
 				errs[index] = a.uploadFile(file)
 			}
@@ -67,7 +67,9 @@ func (a *Archive) uploadBacklog() (fileCount int, _ error) {
 	err := a.changeRoot(func(next *root) {
 		for index, file := range files {
 			if errs[index] == nil {
-				next.addBlocks(file.UsedHeights, file.FirstTime, lastHeaders[index])
+				hash := lastHeaders[index].Hash()
+				a.caches.ownHeaders.Add(string(hash[:]), struct{}{})
+				next.addBlocks(file.UsedHeights, file.FirstTime, hash)
 			}
 		}
 	})

@@ -58,6 +58,12 @@ func (s *Store) HasLocalBlock(height uint64) bool {
 	return height < s.active.endHeight() && s.findSegment(height) != nil
 }
 
+// ReadLocalHeader returns the certified header of ReadCommit, or ErrPruned if no local file has it. It is concurrent.
+func (s *Store) ReadLocalHeader(height uint64) ([]byte, error) {
+	entry, err := s.readLocalEntry(height, partCommit)
+	return entry.CertifiedHeader, err
+}
+
 // PrefetchBlocks starts to fetch those of the first few heights that are only in object storage. It is concurrent.
 func (s *Store) PrefetchBlocks(heights []uint64) {
 	const maxPrefetchedBlocks = 12
