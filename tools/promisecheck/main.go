@@ -77,6 +77,7 @@ func parseOptions(arguments []string) (parsed options) {
 	flags.BoolVar(&parsed.network.Policies.RequireConfirmed, "require-confirmed", true, "give every ledger the policy require_confirmed")
 	flags.BoolVar(&parsed.network.Policies.ManualEndorsement, "manual-endorsement", false, "give every ledger the endorsement policy manual")
 	flags.TextVar(&parsed.network.RetentionSize, "retention-size", parsed.network.RetentionSize, "archive size limit of each replica")
+	flags.StringVar(&parsed.network.ArchiveURL, "archive-url", "", "object storage of all replicas, with which -retention-size must prune nothing")
 	flags.IntVar(&parsed.background.Seconds, "seconds", 60, "duration of the load and of the random faults")
 	flags.Uint64Var(&parsed.background.Seed, "seed", 1, "seed of the load and of the random faults")
 	flags.IntVar(&parsed.background.Rate, "rate", 50, "transfers per second of the background load")
@@ -126,6 +127,10 @@ func (o *options) loadFaults() (faults []chaos.Fault, err error) {
 	return append(faults, scheduled...), err
 }
 
+func (o *options) keepsAllHistory() bool {
+	return o.network.RetentionSize == 0 || o.network.ArchiveURL != ""
+}
+
 // listExpectedRules returns the rules that a run with these options must check.
 func (o *options) listExpectedRules() []rule {
 	expected := []rule{
@@ -133,10 +138,9 @@ func (o *options) listExpectedRules() []rule {
 		ruleListing, ruleHistory, ruleFeed, ruleReconcile, ruleNoDispute, ruleOrderTerms, ruleUniqueWarrant, ruleIdempotency, ruleInterface,
 		ruleRegistration, ruleFastOrder, ruleCancellation, ruleSigners, ruleThreshold, ruleLock, ruleFreeze, ruleHolderSale,
 	}
-	keepsAllHistory := o.network.RetentionSize == 0
 	for optional, isEnabled := range map[rule]bool{
 		ruleIsolation: o.hasOutages, ruleUnverified: o.hasOutages, ruleRetirement: o.hasRetirement, ruleOpenOrder: o.hasRetirement && o.lotCount > 0,
-		ruleRetention: keepsAllHistory,
+		ruleRetention: o.keepsAllHistory(),
 		rulePolicy:    o.hasPolicyChanges, ruleOldDisk: o.hasOldDisks, ruleOverload: o.overloadRate > 0, ruleCompaction: o.hasCompaction,
 	} {
 		if isEnabled {
@@ -170,7 +174,7 @@ func runCheck(ctx context.Context, parentDirectory string, o options) (report, e
 	if o.hasDoubleSpend && o.hasPolicyChanges {
 		return report{}, errors.New("-double-spend and -policy-changes exclude each other, because the lie depends on the policy")
 	}
-	if o.hasDoubleSpend && o.hasRetirement && o.network.RetentionSize > 0 && !o.network.Policies.RequireConfirmed {
+	if o.hasDoubleSpend && o.hasRetirement && !o.keepsAllHistory() && !o.network.Policies.RequireConfirmed {
 		return report{}, errors.New("-double-spend with -retention-size needs -require-confirmed, because a saved second copy delays the pruning before the retirement")
 	}
 	directory, err := os.MkdirTemp(parentDirectory, "promisecheck-")
@@ -183,7 +187,7 @@ func runCheck(ctx context.Context, parentDirectory string, o options) (report, e
 		return report{}, err
 	}
 	facts := networkFacts{
-		dishonest: label.NewSet(dishonest...), destroyed: label.NewRangeSet(o.destroyedLedgerCount), keepsAllHistory: o.network.RetentionSize == 0,
+		dishonest: label.NewSet(dishonest...), destroyed: label.NewRangeSet(o.destroyedLedgerCount), keepsAllHistory: o.keepsAllHistory(),
 		initialPolicy: message.Policy{RequireConfirmed: o.network.Policies.RequireConfirmed, ManualEndorsement: o.network.Policies.ManualEndorsement},
 		authority:     cluster.Manifest.AuthorityKey, maxClockLag: blockTimeTolerance,
 	}

@@ -26,7 +26,7 @@ const (
 // retires the first ledgers while the lots trade, and asks for the outcomes, holdings and balances.
 func (r *recorder) recordRetirement(cluster *chaos.Cluster, dishonest []label.LedgerID, o options) error {
 	honestCount, destroyed := o.background.LedgerCount, label.NewRangeSet(o.destroyedLedgerCount)
-	if o.network.RetentionSize > 0 {
+	if !o.keepsAllHistory() {
 		if err := r.pruneArchives(label.NewRangeSet(honestCount).Subtract(destroyed)); err != nil {
 			return err
 		}
