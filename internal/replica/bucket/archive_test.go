@@ -170,6 +170,26 @@ func TestOldDirectoryChangesNoNewerObject(t *testing.T) {
 	r.requireWholeHistory()
 }
 
+// The last segments of the old directory cannot be compacted, because only the bucket has the rest of their window.
+func TestOldLogSegmentsLeaveTheDiskOnceTheBucketHasThem(t *testing.T) {
+	t.Parallel()
+	r := newTestReplica(t, s3test.NewDirectoryStorage(t))
+	r.growThrough(1000)
+	r.restart()
+	oldDisk := copyDisk(t, r.disk)
+	r.growThrough(2000)
+	r.close()
+	r.disk = oldDisk
+	r.open()
+	r.installSnapshot(2001)
+	r.copyFromPeers(true)
+	r.growThrough(4000)
+	if firstRun := r.store.ListLocalRuns()[0]; r.store.HasLocalBlock(1000) || firstRun.EndHeight <= 2001 {
+		t.Fatalf("block 1000 or the run %+v is still on the disk", firstRun)
+	}
+	r.requireWholeHistory()
+}
+
 func TestForkedCopyDoesNotUseTheBucket(t *testing.T) {
 	t.Parallel()
 	r := newTestReplica(t, s3test.NewDirectoryStorage(t))

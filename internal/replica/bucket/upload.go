@@ -24,6 +24,7 @@ const (
 // advanceUploads uploads the oldest files that the bucket lacks, and evicts those beyond the retention size.
 func (a *Archive) advanceUploads() (pause time.Duration, _ error) {
 	uploadCount, err := a.uploadBacklog()
+	err = errors.Join(err, a.maybeEvictSegment())
 	for evictionCount := 0; evictionCount < 2*maxUploadBatch; evictionCount++ {
 		file, isFound := a.store.FindEvictableFile()
 		if !isFound && uploadCount == 0 {
@@ -116,6 +117,20 @@ func (a *Archive) readBackFile(file storage.LocalFile) (isIntact bool, _ error) 
 	a.caches.verificationTimes.Add(file.Name, time.Now())
 	a.updateDamage(file.HeightRange, nil)
 	return true, nil
+}
+
+// maybeEvictSegment first reads the objects with the segment's blocks. Damage keeps the segment.
+func (a *Archive) maybeEvictSegment() error {
+	heights, isFound := a.store.FindEvictableSegment()
+	if !isFound {
+		return nil
+	}
+	if err := a.checkBlocks(heights); err != nil {
+		return err
+	}
+	a.store.EvictSegment(heights)
+	a.onChange()
+	return nil
 }
 
 // evictFile deletes a local file once its own object is known to be intact. It uploads the file if that

@@ -98,7 +98,7 @@ func (s *Store) selectUrgentStep() func() error {
 	if s.countAttachableArchives() > 0 {
 		return s.attachArchiveFiles
 	}
-	if s.options.Remote == nil && len(s.closedSegments) > 0 && s.isPrunable(s.closedSegments[0]) {
+	if len(s.closedSegments) > 0 && (s.options.Remote == nil || s.closedSegments[0].isStoredRemotely) && s.isPrunable(s.closedSegments[0]) {
 		oldest := s.closedSegments[0]
 		s.prunedHeight = max(s.prunedHeight, oldest.endHeight())
 		return func() error { return s.removeClosedSegment(oldest) }

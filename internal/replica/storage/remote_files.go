@@ -124,6 +124,39 @@ func (f LocalFile) Evict() error {
 	return s.recordError(s.removeSegmentFiles(archived))
 }
 
+// FindEvictableSegment returns the heights of the oldest file, if it is a log segment that object storage makes
+// redundant and that cannot be compacted. An old directory has those: the rest of their window is never copied. It is concurrent.
+func (s *Store) FindEvictableSegment() (heights HeightRange, isFound bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if oldest := s.findEvictableSegment(); oldest != nil {
+		return oldest.getHeights(), true
+	}
+	return heights, false
+}
+
+// findEvictableSegment requires the mutex.
+func (s *Store) findEvictableSegment() *segment {
+	if len(s.closedSegments) == 0 {
+		return nil
+	}
+	oldest := s.closedSegments[0]
+	isRemote := s.remote.Intact.ContainsRange(oldest.getHeights()) && s.remote.Indexed.ContainsRange(oldest.getHeights())
+	if !isRemote || oldest.isArchived() || oldest.isStoredRemotely || !s.isPrunable(oldest) || s.hasHeights(oldest.firstHeight, oldest.getWindowEnd()) {
+		return nil
+	}
+	return oldest
+}
+
+// EvictSegment schedules the removal of a result of FindEvictableSegment, unless it is needed again. It is concurrent.
+func (s *Store) EvictSegment(heights HeightRange) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if oldest := s.findEvictableSegment(); oldest != nil && oldest.getHeights() == heights {
+		oldest.isStoredRemotely, s.mayHaveTask = true, true
+	}
+}
+
 // Open opens the file for reading.
 func (f LocalFile) Open() (File, error) {
 	file, err := f.store.volumes.Open(f.Name, 0)

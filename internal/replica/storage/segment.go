@@ -28,6 +28,8 @@ type segment struct {
 	needsRescan bool
 	// skipsCompaction is set if a finished archive file has the segment's blocks, or if their encoding has failed its verification.
 	skipsCompaction bool
+	// isStoredRemotely is set by EvictSegment.
+	isStoredRemotely bool
 }
 
 // commitLocation locates the two records of a committed height.
