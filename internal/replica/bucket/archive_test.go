@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -248,5 +249,25 @@ func TestBackupAndRestoreSkipWhatTheBucketHas(t *testing.T) {
 			t.Fatal("a restore has copied history")
 		}
 		r.requireWholeHistory()
+	}
+}
+
+func TestSnapshotOfAnOldBackupContinuesWithTheBlocksOfTheBucket(t *testing.T) {
+	t.Parallel()
+	r := newTestReplica(t, s3test.NewDirectoryStorage(t))
+	r.growThrough(500)
+	backup, reportBytes := memfs.New(1), func(int) {}
+	_, err := storage.Backup(r.disk, backup, reportBytes)
+	requireNoError(t, err)
+	r.growThrough(2000)
+	r.close()
+	names, err := r.disk.List()
+	requireNoError(t, err)
+	snapshot, err := r.disk.Open(names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".snapshot") })], storage.ModeWrite)
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(snapshot.Truncate(10), snapshot.Close()))
+	summary, err := storage.RestoreSnapshot(backup, r.disk, "", reportBytes)
+	if err != nil || summary.SnapshotHeight != 500 {
+		t.Fatalf("the restore has the result %+v and error %v, expected the snapshot at height 500", summary, err)
 	}
 }

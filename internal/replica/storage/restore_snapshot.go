@@ -47,6 +47,11 @@ func checkSnapshotIsInLog(backup, target FS, identity string, height uint64) (su
 		return summary, err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
+	remote, err := store.ReadRemoteRecord()
+	if err != nil {
+		return summary, err
+	}
+	store.SetRemoteState(RemoteState{Blocks: remote.Blocks}) // The replay reads them from object storage.
 	summary = Summary{Identity: identity, Height: store.CommittedHeight(), SnapshotHeight: height}
 	summary.FirstHeight, _ = store.FirstHeight()
 	if height > summary.Height {
