@@ -104,7 +104,8 @@ func (a application) CommitBlock(block *consensus.Block, certified *proof.Certif
 	a.chargeReserve(block, inputs)
 	events.SetCertifiedHeader(certified)
 	a.queries.CacheObservations(block.Height, inputs.Deliveries, inputs.Batches)
-	a.store.AppendCommit(block.Height, int64(block.Time), events.EncodedHeader, events.Encoded, result.ListIndexKeys(), result.OwnerKeys...)
+	storedKeys, otherKeys := result.SplitIndexKeys()
+	a.store.AppendCommit(block.Height, int64(block.Time), events.EncodedHeader, events.Encoded, storedKeys, otherKeys...)
 	a.engine.CommitBlock()
 	if a.loop.Err() != nil {
 		return progress

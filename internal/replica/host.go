@@ -30,7 +30,7 @@ type Store interface {
 	statesync.LoaderStore
 	statesync.RepairStore
 	// AppendCommit commits the latest block appended at height.
-	AppendCommit(height uint64, time int64, certified, events []byte, indexKeys []uint64, ownerKeys ...uint64)
+	AppendCommit(height uint64, time int64, certified, events []byte, storedKeys []uint64, otherKeys ...uint64)
 	// PrepareCommit does a part of AppendCommit in advance, on any thread.
 	PrepareCommit(height uint64, events []byte)
 	// SyncIdle makes the last appends and the synced offset durable.

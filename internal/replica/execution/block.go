@@ -64,6 +64,15 @@ func (r *Result) ListIndexKeys() []uint64 {
 	return gossip.AppendIndexKeys(r.indexKeys, r.Inputs.Deliveries)
 }
 
+// SplitIndexKeys returns the index keys whose fingerprints the log stores, and the others with OwnerKeys. Nothing reads
+// those fingerprints, but snapshots cover their last block's, so blocks that an earlier release may have committed keep them.
+func (r *Result) SplitIndexKeys() (stored, other []uint64) {
+	if r.Summary.RulesVersion < legacy.UpgradeRulesVersion {
+		return r.ListIndexKeys(), r.OwnerKeys
+	}
+	return nil, append(r.ListIndexKeys(), r.OwnerKeys...)
+}
+
 // ExecuteBlock applies block, whose payload decodes to inputs, after the last executed one and returns its header. It needs the tables.
 func (e *Engine) ExecuteBlock(block *consensus.Block, inputs *Inputs) proof.Header {
 	if errors.Is(inputs.parseErr, ledger.ErrUnknownRulesVersion) {

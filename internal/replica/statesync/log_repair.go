@@ -149,7 +149,8 @@ func (r *LogRepair) executeFetchedEntry(entry storagetypes.Entry) error {
 		return r.loop.Err()
 	}
 	entry.Time, entry.Events = int64(block.Time), result.Events.Encoded
-	entry.Fingerprints = storagetypes.AppendFingerprints(nil, result.ListIndexKeys())
+	storedKeys, _ := result.SplitIndexKeys()
+	entry.Fingerprints = storagetypes.AppendFingerprints(nil, storedKeys)
 	r.fetched = append(r.fetched, entry)
 	r.fetchedBytes += entry.SizeBytes()
 	return nil

@@ -75,10 +75,10 @@ func (s *Store) appendBlockRecord(r, stored record) {
 }
 
 // AppendCommit commits the latest block at height, which must follow
-// CommittedHeight. FindHeights returns height for each of indexKeys and ownerKeys. Only
-// indexKeys become Entry.Fingerprints. The caller must not modify certifiedHeader and events afterwards.
-func (s *Store) AppendCommit(height uint64, time int64, certifiedHeader, events []byte, indexKeys []uint64, ownerKeys ...uint64) {
-	fingerprints := storagetypes.AppendFingerprints(nil, indexKeys)
+// CommittedHeight. FindHeights returns height for each of storedKeys and otherKeys. Only
+// storedKeys become Entry.Fingerprints. The caller must not modify certifiedHeader and events afterwards.
+func (s *Store) AppendCommit(height uint64, time int64, certifiedHeader, events []byte, storedKeys []uint64, otherKeys ...uint64) {
+	fingerprints := storagetypes.AppendFingerprints(nil, storedKeys)
 	r := record{kind: recordCommit, height: height, time: time, fields: [3][]byte{certifiedHeader, events, fingerprints}}
 	if s.prepareAppendBesideSync(r) != nil {
 		return
@@ -92,7 +92,7 @@ func (s *Store) AppendCommit(height uint64, time int64, certifiedHeader, events 
 		}
 		s.active.addCommit(commitLocation{block.location, s.appendToActive(stored)}, r)
 		s.recent.addCommit(block.content, r, s.options.RecentBytes)
-		s.indexCommit(height, time, indexKeys, ownerKeys)
+		s.indexCommit(height, time, storedKeys, otherKeys)
 		s.uncommitted.commitBlock(height)
 		s.mayHaveTask = s.mayHaveTask || height == s.scrub.dueHeight || height == compaction.GetWindowEnd(height)
 	})

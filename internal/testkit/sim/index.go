@@ -1,30 +1,36 @@
 package sim
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
+	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 )
 
 const runSuffix = ".postings"
 
-// checkDerivedKeys requires that an index rebuilt from a block has every key that its execution added.
-func (s *Simulation) checkDerivedKeys(node *Node, height uint64) {
-	if node.ID.Index > 0 {
+// keyCheckingStore requires that an index rebuilt from a block has every key that its execution added.
+type keyCheckingStore struct {
+	*storage.Store
+	node *Node
+}
+
+func (s keyCheckingStore) AppendCommit(height uint64, time int64, certified, events []byte, storedKeys []uint64, otherKeys ...uint64) {
+	s.Store.AppendCommit(height, time, certified, events, storedKeys, otherKeys...)
+	if s.node.ID.Index > 0 {
 		return // The other replicas have the same blocks.
 	}
-	entry, _ := node.store.ReadEntry(height) // An unreadable one has no key.
-	const fingerprintBytes = 4
-	isDerived := map[uint32]bool{}
-	for _, key := range append(archive.ListIndexKeys(&entry), indexkey.KeyChanges, indexkey.Faults) {
-		isDerived[storagetypes.ComputeFingerprint(key)] = true
+	entry, err := s.ReadEntry(height)
+	if err != nil {
+		return // A fault has stopped the store.
 	}
-	for fingerprint := range slices.Chunk(entry.Fingerprints, fingerprintBytes) {
-		if !isDerived[binary.BigEndian.Uint32(fingerprint)] {
-			s.Failf("replica %s committed height %d with an index key that archive.ListIndexKeys does not derive", node, entry.Height)
+	derived := append(archive.ListIndexKeys(&entry), indexkey.KeyChanges, indexkey.Faults)
+	slices.Sort(derived)
+	for _, key := range slices.Concat(storedKeys, otherKeys) {
+		if _, isDerived := slices.BinarySearch(derived, key); !isDerived {
+			s.node.simulation.Failf("replica %s committed height %d with an index key that archive.ListIndexKeys does not derive", s.node, height)
 		}
 	}
 }

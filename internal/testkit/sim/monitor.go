@@ -61,7 +61,6 @@ func (s *Simulation) observeNode(node *Node) {
 			return
 		}
 		node.observedHeight = height
-		s.checkDerivedKeys(node, height)
 		s.observeCommit(node, encodedHeader, encodedEvents)
 	}
 }

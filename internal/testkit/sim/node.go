@@ -181,7 +181,7 @@ func (n *Node) createMachine(config replica.Config) (machine Machine, err error)
 	if n.Behavior != 0 {
 		return byzantine.NewReplica(config, nodeHost, n.store, n.readClock(), n.Behavior)
 	}
-	return replica.New(config, nodeHost, n.store, n.readClock())
+	return replica.New(config, nodeHost, keyCheckingStore{n.store, n}, n.readClock())
 }
 
 func (n *Node) stopWithError(err error) {

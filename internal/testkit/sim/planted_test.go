@@ -18,7 +18,7 @@ func TestPlantedBugs(t *testing.T) {
 		{"wiped_replica_votes", randomSeeds, "../../replica/consensus/restart.go",
 			"return c.CanServeReads() && c.hasCurrentKey()", "return c.start.isFinished && c.err == nil && c.hasCurrentKey()"},
 		{"lost_position_trusted", "TestDamageSeeds", "../../replica/storage/position.go", "position.hasValidCopy ||", "true ||"},
-		{"repair_omits_index_keys", "TestLogRepair", "../../replica/statesync/log_repair.go", "(nil, result.ListIndexKeys())", "(nil, nil)"},
+		{"repair_stores_other_keys", "TestLogRepair", "../../replica/statesync/log_repair.go", "storedKeys, _ :=", "_, storedKeys :="},
 		{"statement_keys_not_derived", randomSeeds, "../../replica/archive/keys.go", "collector.addStatement(author, encoded)", "_, _ = author, encoded"},
 		{"unindexed_blocks_ignored", "TestCompactionSeeds", "../../replica/storage/index_build.go", "source == nil || source.lastTime < query.minTime", "true"},
 		{"mark_ignored", "TestOldDiskSeeds", "../../replica/consensus/mark.go", "expected.isAheadOf(d)", "false"},
