@@ -82,7 +82,7 @@ func DefaultOptions() Options {
 		Channel:          channel.DefaultOptions(),
 		Snapshot:         statesync.DefaultSnapshotOptions(),
 		Detection:        detection.DefaultOptions(),
-		BlockInterval:    20 * time.Millisecond,
+		BlockInterval:    30 * time.Millisecond,
 		MaxBlockInterval: 250 * time.Millisecond,
 		MaxPendingBytes:  64 << 20,
 		RecentEventBytes: 8 << 20,

@@ -16,8 +16,8 @@ const (
 	burstDuration = 400 * time.Millisecond
 	// A block below batchPayloadBytes takes only its fraction of BlockInterval, because waiting does not
 	// fill the blocks of orders that depend on each other. Independent load soon exceeds that size.
-	batchPayloadBytes = 4 << 10
-	minPayloadBytes   = batchPayloadBytes / 4
+	batchPayloadBytes = 6 << 10
+	minPayloadBytes   = batchPayloadBytes / 6
 	// A wait well below the duration of a commit adds little to a transfer's latency. A wait far above
 	// it is of no use, because fast commits show that the machine's load does not compete with this ledger.
 	commitDivisor, commitFactor = 2, 8
@@ -25,7 +25,7 @@ const (
 	// The interval of a shared machine reaches MaxBlockInterval at saturatedIdleRatio, and halves with each further halvingIdleRatio.
 	saturatedIdleRatio = 0.16
 	halvingIdleRatio   = 0.12
-	// busyIdleRatio is the one below which that interval exceeds the default BlockInterval.
+	// busyIdleRatio is the one below which that interval can exceed the default BlockInterval.
 	busyIdleRatio = 0.6
 	// assumedIdleRatio replaces an unknown one.
 	assumedIdleRatio = 0.4

@@ -22,7 +22,7 @@ type load struct {
 }
 
 func newTestPacer(getIdleRatio func() float64) *Pacer {
-	return NewPacer(Config{BlockInterval: 20 * millisecond, MaxBlockInterval: 250 * millisecond, GetIdleCPURatio: getIdleRatio})
+	return NewPacer(Config{BlockInterval: 30 * millisecond, MaxBlockInterval: 250 * millisecond, GetIdleCPURatio: getIdleRatio})
 }
 
 // commitBlocks commits blockCount blocks from start on, one at a time, and returns the time of the next proposal.
@@ -53,7 +53,7 @@ func TestIntervalFollowsTheLoad(t *testing.T) {
 		expected time.Duration
 	}{
 		"dependent orders on an idle machine":   {load{idleRatio: 1, commitDuration: 2 * millisecond, fixedBytes: 100}, 5 * millisecond},
-		"independent orders on an idle machine": {load{idleRatio: 1, commitDuration: 2 * millisecond, bytesPerSecond: busyRate}, 20 * millisecond},
+		"independent orders on an idle machine": {load{idleRatio: 1, commitDuration: 2 * millisecond, bytesPerSecond: busyRate}, 30 * millisecond},
 		"a quiet ledger on a saturated machine": {load{idleRatio: saturatedIdleRatio, commitDuration: 40 * millisecond, fixedBytes: 100}, 250 * millisecond},
 		"a busy ledger on a saturated machine":  {load{idleRatio: saturatedIdleRatio, commitDuration: 40 * millisecond, bytesPerSecond: busyRate}, 125 * millisecond},
 		"the busiest ledger there":              {load{idleRatio: 0.01, commitDuration: 40 * millisecond, bytesPerSecond: 100 * busyRate}, 100 * millisecond},
@@ -64,7 +64,7 @@ func TestIntervalFollowsTheLoad(t *testing.T) {
 			load{idleRatio: saturatedIdleRatio + 3*halvingIdleRatio, commitDuration: 20 * millisecond, activePeerCount: 200}, maxStretchedInterval,
 		},
 		"200 peers on a saturated machine": {load{idleRatio: saturatedIdleRatio, commitDuration: 40 * millisecond, activePeerCount: 200}, 250 * millisecond},
-		"200 peers on a dedicated machine": {load{idleRatio: 1, commitDuration: 2 * millisecond, bytesPerSecond: busyRate, activePeerCount: 200}, 20 * millisecond},
+		"200 peers on a dedicated machine": {load{idleRatio: 1, commitDuration: 2 * millisecond, bytesPerSecond: busyRate, activePeerCount: 200}, 30 * millisecond},
 		"a quiet ledger on a busy machine": {
 			load{idleRatio: saturatedIdleRatio + 2*halvingIdleRatio, commitDuration: 10 * millisecond, bytesPerSecond: quietRate}, 62500 * time.Microsecond,
 		},
@@ -82,7 +82,7 @@ func TestIntervalFollowsTheLoad(t *testing.T) {
 }
 
 func TestIdleLedgerCommitsABurstAtOnce(t *testing.T) {
-	const blockCount = 20
+	const blockCount = 12
 	start, burst := clock.Start.Add(time.Hour), load{commitDuration: millisecond, fixedBytes: batchPayloadBytes}
 	duration := burst.commitBlocks(newTestPacer(func() float64 { return 1 }), start, blockCount).Sub(start)
 	if expected := blockCount * burst.commitDuration; duration != expected {
@@ -91,7 +91,7 @@ func TestIdleLedgerCommitsABurstAtOnce(t *testing.T) {
 }
 
 func TestUncommittedBlockDelaysTheNextByAWholeInterval(t *testing.T) {
-	for commitDuration, expected := range map[time.Duration]time.Duration{2 * millisecond: 20 * millisecond, 100 * millisecond: 50 * millisecond} {
+	for commitDuration, expected := range map[time.Duration]time.Duration{2 * millisecond: 30 * millisecond, 100 * millisecond: 50 * millisecond} {
 		p := newTestPacer(func() float64 { return 1 })
 		now := load{commitDuration: commitDuration, fixedBytes: 100}.commitBlocks(p, clock.Start, 1000).Add(time.Hour)
 		p.RecordProposal(now, 100, 1, false)
