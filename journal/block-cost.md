@@ -115,3 +115,62 @@ another view change, and was not built. 300,000/s also needs a fifth less work o
 Background admission shifted the timing of the simulated ledger with links of 50 KB/s, and it no longer drained its backlog. It had only just
 done so before: the congestion window doubled until a block missed the clock tolerance, and then collapsed. The window now grows linearly after
 a slow commit. The backlog takes 67 s and 5 views instead of 107 s and 13.
+
+## Rules version 4: what a shorter interval costs
+
+The goal was a p99 of 150 ms at 30,000/s on 32 cores. **It is missed, and no interval reaches it.** The host drifts too much for whole runs to show a few percent. So all processes switched to a new
+random combination of variants every 2 s (`experiments/block-cost/random-variants.patch`), and a linear regression on the logarithms separated their effects. Its other terms were the run, the steal time and the previous period's p50.
+The first series has 120 periods from five runs with 3 million receipts; a sixth run, whose p50 was mostly above 450 ms from the start, is left out.
+
+| Fixed interval at 1.3 MB/s of input | Busy cores | p50, ms | p99, ms | Written, MiB/s |
+|---|---|---|---|---|
+| 56 ms | 16 to 19 | 160 | 255 | 280 |
+| 40 ms | 20 to 22 | 135 | 215 | 310 |
+| 28 ms | 22 to 25 | 150 | 270 | 360 |
+| 20 ms | 25 to 29 | 220 | 440 | 385 |
+
+These are typical periods of the two runs without steal time. A further block costs about 9 ms with its deliveries. From 70% of busy time on, a block's wait for cores and syncs grows faster than the interval falls.
+A p99 is about 3.3 intervals, four blocks and 25 ms, so 150 ms needs an interval of 25 ms and blocks of 10 ms. Both the CPU time and the disk requests of a block would have to halve.
+
+Each variant's effect in percent, with its standard error. The second series has 105 periods from five of six runs with 4 million receipts, at intervals from 30 ms on. It lost 8 to 20% of its time to the host, which hides most effects on latency.
+
+| Variant | Series | CPU time | p50 | Decision |
+|---|---|---|---|---|
+| Scheduler slices of 0.4 ms | 1 | +1.1 (0.9) | +6.6 (2.8) | Rejected |
+| Equal priority for all replicas | 1 | -5.0 (0.9) | +16 (2.9) | Rejected |
+| At least two threads | 1 | +3.0 (1.0) | +13 (3.0) | Rejected |
+| One thread per 0.55 cores, not 0.3 | 2 | -3.0 (1.1) | +14 (6.7) | Rejected |
+| No spare thread for a long task | 2 | -3.5 (1.1) | -5 (6.7) | Not adopted: a snapshot step would then delay votes. Without steal time, a replica had that thread for 3% of the time. |
+| No stages below 2 MiB | 1 | -1.1 (0.9) | +2.3 (2.9) | No effect |
+| Stages from 48 KiB on, with several threads | 2 | +1.8 (1.1) | -2 (6.8) | No effect |
+| No window | 2 | +0.7 (1.2) | +13 (7.3) | The window stays. |
+| Compaction steps of 96 KiB, not 384 | 1 | +0.4 (1.0) | +3.0 (3.0) | No effect |
+| Complete checks below 128 KiB | 1 | +6.2 (0.9) | +10 (2.9) | It led to the change below. |
+| Twice the wait for a partial lock | 2 | -1.5 (1.1) | +3 (6.7) | The same |
+| Raw system calls for a vote's writes and syncs | 1; 2 | -1.7 (1.0); -0.3 (1.1) | -2.6 (2.9); +3 (6.7) | Rejected, in `inline-syncs.patch`: a disk that hangs would stop the whole process. |
+| No sync of the mark, only to measure its cost | 1 | -1.5 (0.9) | -13 (2.9) | Unsafe. It was -6 at 40 ms and more, and -24 below. |
+
+We expected 8% from the raw calls, because one profile of small blocks had 6% in the runtime's monitor thread and 9% in its scheduler. In the next two profiles the monitor had 2%, with and without them.
+
+The last row bounds what fewer syncs can gain. A vote is six disk requests in sequence on ext4 without a journal: data, inode and flush, for the log and then the mark. Every write changes the inode's times, so overwriting in place saves none.
+We did not build a follower that delays its sync while the other two certify. It would save a fifth of the requests, and make each block wait for the slower of two.
+
+### Partial checks were mostly off in a large network
+
+On a cluster with 200 ledgers at 100,000/s, a third of the small ledgers' blocks had a partial lock, and many ledgers had none. Complete checks took 13% of their CPU time. There were two causes:
+
+- Queueing on machines that were 60% busy probably made peers look more than 12 ms away. A follower then checked everything unless its machine was 76% busy. That threshold is now 40%.
+- The wait for the lock was a sixth of the time since the last commit, which is far less than an interval when commits take most of it. It is now half of the average interval on a busy machine.
+
+`TestBusyReplicasWaitForALatePartialPrepare` fails without either change. The estimated gain is a tenth of those replicas' CPU time. It was not timed alone.
+
+### The regression between `e810723a` and `cc5b5a37`
+
+Three more alternating pairs at 30,000/s took 855, 651 and 636 µs before, and 687, 675 and 681 after, with up to 21% of steal time. So the difference was 4 to 7% here. **We found two contributors, and cannot say that they are all.**
+
+- **Clearing new memory.** On 8 cores it took 35 and 2,306 of 23,000 samples in one pair, and 2,119 and 6,232 of 49,000 in two more. No other function grew by 1%. The later commit uses 0.8 to 2.2 GiB more, and this virtual machine
+  is slow to provide a page for the first time. Most faults came from the archive's encoder and from the attestation's read of the first window, which have both been replaced. We did not find what holds the additional memory.
+- **The pacer.** The machine ran at the idle ratio from which the old rule lengthened intervals steeply. In the last pair, the busiest ledger made 15 to 21 blocks per second instead of 20 to 27, so they were larger and took longer. [The new rule](pacing.md#one-rule) has no such threshold.
+
+The window and the stages cost nothing measurable, as the table shows. Reads are still slower than at `877c948`: a read waits for the commit of the last executed block, and no longer of the last voted one.
+It could skip that wait if no uncommitted block has written its records. That was not built.

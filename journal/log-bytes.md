@@ -84,3 +84,23 @@ These figures are estimates.
 - **Writes of 512 bytes** instead of pages save at most 0.37 KB. ext4 zeroes the rest of a new block with a further request.
 - **No owner signature in the Export to a destination** would save 0.2 KB of the archive, most of what is missing to 1.8 KB. Release `b3ceb6e` could not verify such evidence.
 - **Checking continuity during execution**, which has the hash, saves 3.6 µs. It must also be stored, for a compaction after a restart.
+
+## Rules version 4: what is left in the log
+
+These are the shares of the log's bytes at 14,000/s on ten ledgers, with what other codecs would store:
+
+| | Busiest ledger | Sixth ledger |
+|---|---|---|
+| Blocks | 65.4% | 69.8% |
+| Events | 29.3% | 24.6% |
+| Fingerprints | 5.1% | 4.8% |
+| Blocks and events with zstd, for five times the CPU time of S2 | 89.5% | 90.8% |
+| Both as one input of S2's better level, for 2.3 times | 82.3% | 83.1% |
+
+**The fingerprints are gone** from blocks of rules version 4. The simulator now gets the keys from the call that appends a commit. Earlier blocks keep them, because a snapshot's digest covers those of its last block.
+
+**The events stay.** Without them a transfer would write a sixth less. But a snapshot could then be published only once a synced archive file has its events, and a quiet ledger may never complete that file's window of 64 blocks.
+So they would need a second place, which backups, repairs and transfers would all have to read.
+
+**That would not reach 100,000/s on this disk either.** At 75,000/s offered, a transfer wrote 7.4 KB: 3.6 of log, 2.0 of archive and over 1.2 of snapshots. In five of six runs the disk fell to about 320 MiB/s, which carries 45,000/s.
+100,000/s allows 3.3 KB, which the archive and the snapshots of four replicas fill without any log.
