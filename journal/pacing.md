@@ -93,3 +93,34 @@ peak took 656 and 629 µs before, and 603 and 600 after.
 
 That leaves no margin below 200 ms, so we kept 30 to 70 ms, with 50 ms at 64 KiB. A model puts it 12 ms lower and 11 µs higher. It was not timed against the others.
 On another host, with up to 1.2 cores of steal time, six runs of 10 s had a p99 of 215, 195, 190, 205, 199 and 190 ms, at 573 to 646 µs.
+
+## One rule
+
+The changes above had grown into five regimes of the idle ratio. Below 38% of idle time, the interval rose towards 64 times the commit's overhead, and the peak ran at just that ratio. Between 60 and 38% it was 50 ms, however little that saved.
+Load from other programs counted too: beside compilers with a nice value of 19, each sale of an idle network took 360 ms.
+
+[The rule](../docs/architecture.md#block-intervals) now has one curve. Its constants have these sources:
+
+| Constant | Source |
+|---|---|
+| 62 ms at 40% of idle time, or about 45 ms for a typical ledger | [Fixed intervals](block-cost.md#rules-version-4-what-a-shorter-interval-costs) had their best p99 near 40 ms, with a third of the time idle. |
+| Halving per 10% | With 12% and 250 ms at 16%, a saturated machine took 0 to 6% more CPU time per transfer than under the old rule, in the last column below. The steeper curve was not timed. |
+| The weights | The cube root of the rate and the square root of the cost give 40 ledgers about the fourth root that they had. A power of 0.4 instead of 0.25 changed the p50 by +3%, with a standard error of 7. |
+| Half of a commit's duration | It replaces the rule for blocks of 1 MiB, and makes fewer blocks on a slow disk. |
+| Eight times a commit's duration | It replaces the two factors of the overhead. The time of niced processes also counts as idle now. |
+
+These runs alternated on 8 cores that other work also used, so only large differences count. Cells are the p50 in ms, and the replicas' cores. The first four columns have six ledgers, and the others ten.
+
+| Rule | Idle chain, ms per hop | 100/s | 1,000/s | 4,000/s | 8,000/s | 19,000/s offered |
+|---|---|---|---|---|---|---|
+| Old | 20; 29; 38 | 40; 32; 112 at 1.6; 1.6; 1.1 | 85; 97; 126 at 1.6; 1.4; 1.6 | 102; 125; 125 at 2.1; 2.1; 2.1 | 186; 176; 203 at 575; 514; 580 µs | 496; 487; 786 at 321; 329; 341 µs |
+| New, 20 ms when idle | 14; 16; 28 | 13; 18; 33 at 2.0; 1.7; 2.0 | 50; 63; 56 at 2.5; 2.1; 2.5 | 63; 67; 70 at 3.1; 3.1; 3.1 | | |
+| **New, 30 ms** | 14; 14; 15 | 20; 17; 21 at 1.9; 1.8; 1.9 | 60; 60; 68 at 2.3; 2.4; 2.4 | 77; 86; 97 at 2.5; 3.1; 2.9 | 158; 207; 170 at 579; 584; 576 µs | 381; 512; 438 at 334; 348; 329 µs |
+
+**The price is CPU time on a machine that has it to spare:** a fifth to two thirds more below 40% of busy time, for a quarter to half less latency. For the same reason, the rule spends a part of any saved CPU time on shorter intervals,
+so a cheaper transfer shows partly as lower latency. Compare CPU times at saturation, or with a fixed interval.
+
+Rejected by reasoning: an interval that is a multiple of the commit's duration, which diverges for the busiest ledger; and measuring the idle time of a dedicated machine, where a backup job would raise the latency eightfold and save nothing.
+
+**What went wrong.** More blocks per second made a simulated follower miss its time limit for catching up on links of 2 MB/s. It buffered only 128 heights, so it dropped live proposals and fetched them again, and a third copy of each slow response
+came over the leader's link. It now buffers 512, and spares the leader while both followers are answering. The catch-up takes 4.3 s instead of over 8, and fetches 17 MB instead of 30.

@@ -23,9 +23,9 @@ const (
 	commitDivisor, commitFactor = 2, 8
 
 	// The interval of a shared machine reaches MaxBlockInterval at saturatedIdleRatio, and halves with each further halvingIdleRatio.
-	saturatedIdleRatio = 0.16
-	halvingIdleRatio   = 0.12
-	// busyIdleRatio is the one below which that interval can exceed the default BlockInterval.
+	saturatedIdleRatio = 0.2
+	halvingIdleRatio   = 0.1
+	// Below busyIdleRatio, that interval approaches the default BlockInterval.
 	busyIdleRatio = 0.6
 	// assumedIdleRatio replaces an unknown one.
 	assumedIdleRatio = 0.4
