@@ -73,7 +73,8 @@ The field codec took about 55 operations per transfer. Each looked up a context,
 | **One code per record** | **5.9 against 9.3** | **435** | Chosen |
 
 The nine records of a single transfer now refer to one cache line per order. Every other record goes to zstd, so the codec no longer repeats the layouts of merges, splits, issuances and accounts.
-We expected 10% more bytes for that, and got 3% fewer. Workloads of only baskets or merges were not measured. The frames of the releases still decode, with the old decoder.
+We expected 10% more bytes for that, and got 3% fewer. **Issuances lose:** a receipt takes 46 bytes instead of 37, because zstd finds fewer of the owners' keys. It was 49 with a window of 256 KiB instead of 1 MiB.
+Workloads of only baskets or merges were not measured. The frames of the releases still decode, with the old decoder.
 
 We guessed that the old codec waited for memory, since its searches led the profile. Removing them gained 14%; the rest was the number of operations.
 
@@ -91,6 +92,7 @@ rely on the source, which may be dishonest. Under a shortage of CPU time, follow
 | A load limit of 55% for the indexes; 65% with one prefetched bucket | 0%; 0% |
 | Loading each prefetched slot at once | 0 to 2% slower |
 | Prefetching into the second-level cache | 13 to 16% slower |
+| 32 partitions for single transfers instead of 16 | 14% slower on 7 threads, in one run each on a loaded machine |
 | Huge pages for small tables | 1% |
 | A base point table of 786 KiB | 5% of verification with AVX2. Each command would have to build it. |
 | Tables of 48 KiB for busy keys | 1 to 3% |

@@ -20,7 +20,7 @@ const minHuffmanBytes = 256
 var (
 	getCompressor = sync.OnceValue(func() *zstd.Encoder {
 		compressor, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
-			zstd.WithWindowSize(1<<18), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
+			zstd.WithWindowSize(1<<20), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
 		return compressor
 	})
 	getDecompressor = sync.OnceValue(func() *zstd.Decoder {
