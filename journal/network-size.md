@@ -79,7 +79,7 @@ Those sockets now leave Go's poller for one epoll instance, and a single `epoll_
 With that and the cheaper gossip, 60 ledgers at 1,500/s committed 7,490 blocks instead of 5,118 in the same CPU time, and p99 fell from 1,229 to 737 ms. The host took 1.4 cores in the earlier run and 0.3 in the later,
 so part of that is noise. 100 ledgers at 3,000/s collapsed before, and finished without a failure afterwards.
 
-An established connection keeps 9 KB on the heap. Its handshake takes 1.3 ms for both sides and allocates 128 KB.
+An established connection keeps 9 KB on the heap. Its handshake takes 1.3 ms for both sides and allocates 128 KB. Its TCP keep-alive now follows after 60 s instead of 15; that was not timed.
 
 ## A new leader
 

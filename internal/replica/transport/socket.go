@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/tevora-clearing/tessera/internal/common/rawsocket"
 )
@@ -15,6 +16,9 @@ const (
 	// maxBufferedBytes bounds unflushed ciphertext. Only a peer that floods TLS
 	// key updates reaches it, and Write then fails.
 	maxBufferedBytes = 4 * flushIntervalBytes
+	// remoteKeepAliveInterval is below the timeouts of address translators. Go's default
+	// of 15 s makes an idle network of 256 ledgers send over 10,000 probes a second.
+	remoteKeepAliveInterval = time.Minute
 )
 
 var ciphertextBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -116,6 +120,9 @@ func (s *socket) Read(data []byte) (int, error) {
 
 // detach must follow the handshake, and precede any other use of s.
 func (s *socket) detach() (err error) {
+	if connection, isTCP := s.Conn.(*net.TCPConn); isTCP {
+		_ = connection.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: remoteKeepAliveInterval}) // A failure keeps the default.
+	}
 	s.detached, err = detachSocket(s.Conn, s.Raw)
 	if err == nil {
 		s.Socket, err = rawsocket.New(s.detached)
