@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/common/cpucache"
 	"github.com/tevora-clearing/tessera/internal/common/merkle"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -64,7 +66,9 @@ func (s *session) handleOutcomes(replica *stream, batch *api.ResponseBatch) {
 		s.lock()
 		s.callbacks = v.callbacks[:0]
 		for _, response := range responses {
-			s.machine.Prefetch(response.Tag)
+			if tracked := s.machine.FindOperation(response.Tag); tracked != nil {
+				cpucache.PrefetchValue((*operation)(unsafe.Pointer(tracked))) // It is the first field.
+			}
 		}
 		for index, response := range responses {
 			s.handleOutcome(replica, response.Tag, &results[index])

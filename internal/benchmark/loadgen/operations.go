@@ -43,6 +43,7 @@ func (c computedSignature) Sign([32]byte) [64]byte { return c.item.Signature }
 // startTasks makes one attempt at each operation. A retry goes through it again.
 func (w *worker) startTasks(tasks []*task) {
 	w.attempts, w.signers, w.items, w.requests = w.attempts[:0], w.signers[:0], w.items[:0], w.requests[:0]
+	prefetchTasks(tasks)
 	for _, current := range tasks {
 		if err := w.prepareTask(current); err != nil {
 			w.handleCallError(current, err)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
+	"github.com/tevora-clearing/tessera/internal/common/cpucache"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 )
@@ -37,6 +38,7 @@ func (r *runner) handleCallError(current *task, err error) {
 }
 
 func (r *runner) handleView(current *task, view *message.ReceiptView, err error) {
+	cpucache.PrefetchValue(current)
 	switch expected := &current.inputs[0]; {
 	case err != nil:
 		r.handleCallError(current, err)
@@ -55,6 +57,8 @@ func (r *runner) handleOutcome(current *task, outcome *client.Outcome, err error
 	case outcome.Status == client.Pending:
 		r.finishTask(current, fmt.Errorf("order %v is PENDING: %w", outcome.OrderID, cmp.Or(outcome.Cause, context.Cause(r.ctx))))
 	case outcome.Status == client.Saved:
+		cpucache.PrefetchValue(current)
+		cpucache.PrefetchValue(current.records[0])
 		err = r.applySavedOutcome(current, outcome)
 		r.sendReadProbes(current, 0)
 		r.sendDoubleSpendProbe(current)

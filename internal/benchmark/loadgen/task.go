@@ -8,6 +8,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
+	"github.com/tevora-clearing/tessera/internal/common/cpucache"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -122,12 +123,12 @@ func (r *runner) addReceipts(t *task, operation *workload.Operation) error {
 // prefetchTasks loads tasks and their records into the CPU's cache, so that the misses overlap.
 func prefetchTasks(tasks []*task) {
 	for _, t := range tasks {
-		t.blockerCount.Load()
-		t.predecessorEnd.Load()
+		cpucache.PrefetchValue(t)
 	}
 	for _, t := range tasks {
+		cpucache.PrefetchValue(t.newOwner)
 		for _, stored := range t.records {
-			stored.lastTaskID.Load()
+			cpucache.PrefetchValue(stored)
 		}
 	}
 }

@@ -20,12 +20,12 @@ const (
 	lastArchiveTimeout = time.Second
 )
 
-// Prefetch loads the operation of tag into the CPU's cache.
-func (m *Machine) Prefetch(tag uint64) {
-	t := m.trackers.findTracker(tag)
-	if t != nil {
-		t.prefetch()
+// FindOperation returns the operation of tag, or nil. It does not access the operation.
+func (m *Machine) FindOperation(tag uint64) *Operation {
+	if t := m.trackers.findTracker(tag); t != nil {
+		return t.Operation
 	}
+	return nil
 }
 
 // recordAnswerTime takes the replica that was the first to send the event of t.

@@ -1,6 +1,10 @@
 package table
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"github.com/tevora-clearing/tessera/internal/common/cpucache"
+)
 
 const (
 	// maxQueuedPrefetches keeps what one batch of a table loads within a core's cache.
@@ -124,14 +128,14 @@ func (s *slab) prefetchSlot(index uint32) {
 
 // PrefetchBytes starts to load the beginning of data into the processor's cache.
 func PrefetchBytes(data []byte) {
-	prefetchRange(unsafe.Pointer(unsafe.SliceData(data)), uintptr(min(len(data), maxPrefetchedBytes)))
+	cpucache.PrefetchRange(unsafe.Pointer(unsafe.SliceData(data)), uintptr(min(len(data), maxPrefetchedBytes)))
 }
 
 // PrefetchSpare starts to load the memory of later appends to values. A store that misses
 // the cache delays all later stores, and the loads that depend on them.
 func PrefetchSpare[T any](values []T) {
 	if spare := values[len(values):cap(values)]; uintptr(len(spare))*unsafe.Sizeof(spare[0]) > spareDistance {
-		prefetchRange(unsafe.Add(unsafe.Pointer(&spare[0]), spareDistance), cacheLineSize)
+		cpucache.PrefetchRange(unsafe.Add(unsafe.Pointer(&spare[0]), spareDistance), cacheLineSize)
 	}
 }
 
@@ -143,9 +147,11 @@ func PrefetchSpareBytes(buffer []byte, appendedSize int) {
 }
 
 // PrefetchValue starts to load value into the processor's cache.
-func PrefetchValue[T any](value *T) { prefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
+func PrefetchValue[T any](value *T) {
+	cpucache.PrefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value))
+}
 
 // prefetchBuckets loads the first bucket of probe and the cache line after it.
 func (x *hashIndex) prefetchBuckets(probe indexEntry) {
-	prefetchRange(unsafe.Pointer(x.getSegment(probe).getBucket(probe, 0)), 2*unsafe.Sizeof(bucket{}))
+	cpucache.PrefetchRange(unsafe.Pointer(x.getSegment(probe).getBucket(probe, 0)), 2*unsafe.Sizeof(bucket{}))
 }

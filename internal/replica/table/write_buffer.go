@@ -3,6 +3,8 @@ package table
 import (
 	"slices"
 	"unsafe"
+
+	"github.com/tevora-clearing/tessera/internal/common/cpucache"
 )
 
 const (
@@ -44,7 +46,7 @@ func (b *writeBuffer) reset() {
 func (b *writeBuffer) growIndex() {
 	size := max(minWriteBufferBuckets, 4*len(b.buckets))
 	b.buckets = slices.Grow(b.buckets[:0], size)[:size]
-	prefetchRange(unsafe.Pointer(&b.buckets[0]), uintptr(size)*unsafe.Sizeof(b.buckets[0]))
+	cpucache.PrefetchRange(unsafe.Pointer(&b.buckets[0]), uintptr(size)*unsafe.Sizeof(b.buckets[0]))
 	clear(b.buckets)
 	for index := range b.writes {
 		b.linkWrite(index)

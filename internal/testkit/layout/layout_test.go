@@ -66,7 +66,7 @@ var (
 		"receipt",
 		"label internal/common/preimage internal/common/merkle internal/common/signature internal/replica/table",
 		"internal/replica/storagetypes",
-		"signing internal/common/boundedjson internal/common/codec internal/common/hashing internal/common/identifier internal/common/quote",
+		"signing internal/common/boundedjson internal/common/codec internal/common/cpucache internal/common/hashing internal/common/identifier internal/common/quote",
 	}
 	// baseLayers may make system calls, but only to allocate memory.
 	baseLayers = []string{"internal/replica/offheap"}

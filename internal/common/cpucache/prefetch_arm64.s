@@ -1,7 +1,7 @@
 #include "textflag.h"
 
-// func prefetchRange(start unsafe.Pointer, size uintptr)
-TEXT ·prefetchRange(SB), NOSPLIT, $0-16
+// func PrefetchRange(start unsafe.Pointer, size uintptr)
+TEXT ·PrefetchRange(SB), NOSPLIT, $0-16
 	MOVD start+0(FP), R0
 	MOVD size+8(FP), R1
 	ADD  R0, R1

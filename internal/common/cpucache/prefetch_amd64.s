@@ -1,8 +1,8 @@
 #include "textflag.h"
 
-// func prefetchRange(start unsafe.Pointer, size uintptr)
+// func PrefetchRange(start unsafe.Pointer, size uintptr)
 // The iteration count does not depend on the alignment of start, so that it is predictable.
-TEXT ·prefetchRange(SB), NOSPLIT, $0-16
+TEXT ·PrefetchRange(SB), NOSPLIT, $0-16
 	MOVQ start+0(FP), AX
 	MOVQ size+8(FP), BX
 	ADDQ AX, BX

@@ -1,0 +1,8 @@
+//go:build !amd64 && !arm64
+
+package cpucache
+
+import "unsafe"
+
+// PrefetchRange has no effect on this architecture.
+func PrefetchRange(unsafe.Pointer, uintptr) {}
