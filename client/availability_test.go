@@ -71,3 +71,31 @@ func TestOrderIsNotSentWhileLedgerIsDown(t *testing.T) {
 		})
 	}
 }
+
+func TestClientPollsOnlyWhileItHasCalls(t *testing.T) {
+	t.Parallel()
+	network, ctx := startHomeNetwork(t, panelSize), newContext(t, hangTimeout)
+	var keysCount, statusCount atomic.Int64
+	network.setScript(fakeScript{exchange: func(_ proof.ReplicaID, batch *api.RequestBatch, _ *api.ResponseBatch) error {
+		for _, query := range batch.Queries {
+			if query.Kind == api.QueryStatus {
+				statusCount.Add(1)
+			} else {
+				keysCount.Add(1)
+			}
+		}
+		return nil
+	}})
+	for network.client.checkReadiness(ctx, network.client.listPanel()) != nil && ctx.Err() == nil { // A loaded machine can delay an answer.
+	}
+	time.Sleep(monitorInterval) // The last answers arrive.
+	keysCount.Store(0)
+	statusCount.Store(0)
+	start := time.Now()
+	time.Sleep(2 * monitorInterval)
+	// A poll of each ledger in each interval would need more than twice as many.
+	maxCount := proof.ReplicaCount * (2 + int64(time.Since(start)/monitorInterval))
+	if keysCount.Load() > maxCount || statusCount.Load() > 0 {
+		t.Fatalf("an idle client has sent %d keys queries and %d status queries, expected at most %d and 0", keysCount.Load(), statusCount.Load(), maxCount)
+	}
+}

@@ -1,6 +1,7 @@
 package tracking
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -24,5 +25,15 @@ func TestLingerFollowsLoadButNotDistance(t *testing.T) {
 		if linger := p.GetLinger(); linger != test.expected {
 			t.Errorf("%s: linger is %v, expected %v", name, linger, test.expected)
 		}
+	}
+}
+
+func TestRareWatchGetsTheTimeoutOfTheClientsOtherOutcomes(t *testing.T) {
+	const latency = 400 * time.Millisecond
+	shared := new(atomic.Int64)
+	used, unused := Pacer{ClientLatency: shared}, Pacer{ClientLatency: shared}
+	used.addOutcomeSample(time.Hour, time.Hour+latency)
+	if timeout := unused.getSilenceTimeout(true); timeout <= latency {
+		t.Errorf("timeout is %v, expected more than the latency of %v", timeout, latency)
 	}
 }
