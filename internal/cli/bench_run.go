@@ -102,9 +102,12 @@ func (run *benchRunFlags) replayTrace(ctx context.Context, env *environment) (*l
 	defer s.Close()
 	options, input := run.options, env.stdin
 	options.Profile, options.Progress = s.profile, env.stderr
-	options.GetStartTime = func() (time.Time, error) { return time.Unix(run.startAtSeconds, 0), nil }
-	if run.isChild {
-		options.GetStartTime = env.waitForParent
+	options.GetStartTime = func() (time.Time, error) {
+		setHeapHeadroom() // Its collection must not coincide with the start of other generators.
+		if run.isChild {
+			return env.waitForParent()
+		}
+		return time.Unix(run.startAtSeconds, 0), nil
 	}
 	for _, name := range run.excludedLedgers {
 		ledger, err := s.parseLedger(name)
@@ -130,7 +133,6 @@ func (run *benchRunFlags) replayTrace(ctx context.Context, env *environment) (*l
 	timedContext, endTimedPart := context.WithCancel(ctx)
 	defer endTimedPart()
 	options.OnStart = func() {
-		setHeapHeadroom()
 		go sharedmachine.LimitThreads(timedContext)
 		if profile != nil {
 			files.err = pprof.StartCPUProfile(profile)
