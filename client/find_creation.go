@@ -11,13 +11,29 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// checkCreations returns an error if the ledger of an unverified record claims to have created its ID, and
-// shows no preimage of it. It checks as many of results as it can within recordGracePeriod.
+// creation is what a ledger's archive shows of the request that created an ID there.
+type creation int
+
+const (
+	// creationUnknown also results if the archive is pruned or does not answer, as that of an honest
+	// ledger can be, and for a participant, who gets no request IDs.
+	creationUnknown creation = iota
+	creationFalse
+	creationByOrder
+	creationByIssuance
+)
+
+// checkCreations returns an error if the ledger of an unverified record claims to have created its ID, and shows no preimage
+// of it. It verifies a record whose issuer shows one. It checks as many of results as it can within recordGracePeriod.
 func (c *Client) checkCreations(ctx context.Context, results []Receipt) error {
 	ctx, cancel := context.WithTimeout(ctx, recordGracePeriod)
 	defer cancel()
 	for index := 0; index < len(results) && ctx.Err() == nil; index++ {
-		if record := &results[index]; record.IsControllerUnverified && !record.Unavailable.IsEmpty() && record.Slot == receipt.NoSlot && record.Status != message.StatusUnknown && c.hasFalseCreation(ctx, record) {
+		switch record := &results[index]; {
+		case !record.IsControllerUnverified || record.Unavailable.IsEmpty() || record.Slot != receipt.NoSlot || record.Status == message.StatusUnknown:
+		case !c.Network().HasOnlyHomeIDs() && c.isRegisteredAtProvenIssuer(ctx, record):
+			record.IsControllerUnverified = false
+		case c.readCreation(ctx, record.Ledger, record.State.ID) == creationFalse:
 			return fmt.Errorf("%w: ledger %d falsely claims to have created receipt %v, and ledgers %v did not answer",
 				ErrUnavailable, record.Ledger, record.State.ID, record.Unavailable)
 		}
@@ -25,26 +41,42 @@ func (c *Client) checkCreations(ctx context.Context, results []Receipt) error {
 	return nil
 }
 
-// hasFalseCreation reports false if the archive is pruned or does not answer, as that of an honest ledger can be.
-func (c *Client) hasFalseCreation(ctx context.Context, record *Receipt) bool {
-	events, _, _ := c.readFirstPage(ctx, record.Ledger, api.HistoryQuery{ReceiptIDs: []receipt.ID{record.State.ID}, FirstOnly: true})
+// isRegisteredAtProvenIssuer is for an ID without a home. The ledger that proves to have issued it stands in for one.
+func (c *Client) isRegisteredAtProvenIssuer(ctx context.Context, record *Receipt) bool {
+	if !isActive(*record) || len(record.State.Backing) != 1 {
+		return false
+	}
+	search := &homeSearch{id: record.State.ID, home: record.State.Backing[0].Issuer}
+	if record.Unavailable.Contains(search.home) {
+		return false
+	}
+	c.readEntries(ctx, []*homeSearch{search})
+	return search.matchesEntry(&record.ReceiptView) && c.readCreation(ctx, search.home, search.id) == creationByIssuance
+}
+
+func (c *Client) readCreation(ctx context.Context, ledger label.LedgerID, id receipt.ID) creation {
+	events, _, _ := c.readFirstPage(ctx, ledger, api.HistoryQuery{ReceiptIDs: []receipt.ID{id}, FirstOnly: true})
 	for _, event := range events {
 		details := &event.Details
-		index := slices.IndexFunc(details.Receipts, func(view message.ReceiptView) bool {
-			return view.State.ID == record.State.ID && view.State.Version == 0
-		})
-		if index < 0 || details.Kind != message.EventIssued && details.Kind != message.EventSettled {
+		isCreated := slices.ContainsFunc(details.Receipts, func(view message.ReceiptView) bool { return view.State.ID == id && view.State.Version == 0 })
+		if !isCreated || details.Kind != message.EventIssued && details.Kind != message.EventSettled {
 			continue
 		}
 		// The request's ID does not cover the operator's signature, so one replica's answer is not enough.
-		encoded, err := c.QueryMatching(ctx, record.Ledger, api.QueryRequest, details.ID[:])
+		encoded, err := c.QueryMatching(ctx, ledger, api.QueryRequest, details.ID[:])
 		if err != nil {
-			return false
+			return creationUnknown
 		}
 		request, err := message.ParseRequest(encoded)
-		return err != nil || !createsID(&request, request.ComputeID(c.Network()), record.Ledger, record.State.ID)
+		switch {
+		case err != nil || !createsID(&request, request.ComputeID(c.Network()), ledger, id):
+			return creationFalse
+		case request.Kind == message.RequestIssue:
+			return creationByIssuance
+		}
+		return creationByOrder
 	}
-	return false
+	return creationUnknown
 }
 
 // createsID reports whether request, whose ID is requestID, creates the receipt id at ledger.

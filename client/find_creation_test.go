@@ -56,3 +56,51 @@ func TestSearchRejectsAStaleCopyFromALedgerThatIsDown(t *testing.T) {
 		}
 	})
 }
+
+func TestIssuanceProvesTheIssuerOfAnIDWithoutAHome(t *testing.T) {
+	for name, test := range map[string]struct {
+		requestLedger label.LedgerID
+		isPruned      bool
+		isVerified    bool
+	}{
+		"real issuer":     {requestLedger: thirdLedger, isVerified: true},
+		"forger":          {requestLedger: sourceLedger},
+		"pruning or liar": {requestLedger: thirdLedger, isPruned: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := startFakeNetwork(t)
+			var request *Request
+			var state receipt.State
+			for request == nil || state.ID.GetHome() == thirdLedger {
+				warrant := message.Warrant{Number: "W-1", Kind: "copper/A", Quantity: receipt.Tonne, Owner: network.owner.PublicKey()}
+				request = network.client.BuildIssue(test.requestLedger, []message.Warrant{warrant}, Options{})
+				state = request.ComputeEarlierIssuedStates(request.ID)[0]
+			}
+			issued, view := network.newConfirmedView(0, thirdLedger, thirdLedger), network.newConfirmedView(1, thirdLedger, destinationLedger)
+			issued.State.ID, view.State.ID = state.ID, state.ID
+			event := message.Event{Kind: message.EventIssued, ID: request.ID, Receipts: []message.ReceiptView{*issued}, Warrants: make([]message.WarrantDetails, 1)}
+			script := newHomeScript(label.NewSet(sourceLedger), view, view)
+			script.query = func(replica proof.ReplicaID, query *api.Query) []byte {
+				switch {
+				case query.Kind == api.QueryHeight:
+					return encodeQuery(1)
+				case replica.Ledger != thirdLedger || test.isPruned:
+					return encodeQuery(api.EventsResult{Pruned: test.isPruned})
+				case query.Kind == api.QueryRequest:
+					return request.AppendTo(nil)
+				}
+				return encodeQuery(api.EventsResult{Events: []api.ArchivedEvent{{Height: 1, Event: event.AppendTo(nil)}}})
+			}
+			network.setScript(script)
+			ctx := newContext(t, hangTimeout/4)
+			found, err := network.client.FindReceipts(ctx, state.ID)
+			for test.isVerified && ctx.Err() == nil && (err != nil || found[0].IsControllerUnverified) { // A loaded machine can delay an answer.
+				found, err = network.client.FindReceipts(ctx, state.ID)
+			}
+			if len(found) != 1 || found[0].IsControllerUnverified == test.isVerified {
+				t.Fatalf("result is %+v with error %v, expected IsControllerUnverified to be %t", found, err, !test.isVerified)
+			}
+		})
+	}
+}

@@ -27,7 +27,8 @@ const (
 
 // homeSearch follows one ID from its home to its controller.
 type homeSearch struct {
-	id receipt.ID
+	id   receipt.ID
+	home label.LedgerID
 	// ledger is the one to read next. view is its answer, which is nil if it gave none.
 	ledger label.LedgerID
 	view   *message.ReceiptView
@@ -64,7 +65,7 @@ func (c *Client) readAtLedgers(ctx context.Context, searches []*homeSearch, pref
 // readEntries sets the entry of each of searches whose home has registered a state, and is not known to be faulty.
 func (c *Client) readEntries(ctx context.Context, searches []*homeSearch) {
 	for _, search := range searches {
-		*search = homeSearch{id: search.id, ledger: search.id.GetHome()}
+		*search = homeSearch{id: search.id, home: search.home, ledger: search.home}
 	}
 	c.readAtLedgers(ctx, searches, true)
 	for _, search := range searches {
@@ -76,9 +77,10 @@ func (c *Client) readEntries(ctx context.Context, searches []*homeSearch) {
 }
 
 // matchesEntry reports whether view is live with the state of entry, and nothing is held against the home.
-func matchesEntry(view, entry *message.ReceiptView) bool {
+func (s *homeSearch) matchesEntry(view *message.ReceiptView) bool {
+	entry := s.entry
 	return entry != nil && view.Status.IsLive() && view.State.Equal(&entry.State) && (entry.Status == message.StatusActive || view.Status == message.StatusOutgoing) &&
-		!view.TaintedBy.Union(view.Label.DisputedBy).Contains(view.State.ID.GetHome())
+		!view.TaintedBy.Union(view.Label.DisputedBy).Contains(s.home)
 }
 
 // followEntries sets found or hasMoved of each of searches that has an entry, if its controller answers.
@@ -94,7 +96,7 @@ func (c *Client) followEntries(ctx context.Context, searches []*homeSearch) {
 	for _, search := range searches {
 		switch view := search.view; {
 		case search.entry == nil || view == nil:
-		case matchesEntry(view, search.entry):
+		case search.matchesEntry(view):
 			search.found = &Receipt{ReceiptView: *view, Ledger: search.ledger}
 			if view.Status == message.StatusOutgoing {
 				search.ledger, outgoing = view.MovedTo, append(outgoing, search)
@@ -144,7 +146,7 @@ func (c *Client) searchHomes(ctx context.Context, ids []receipt.ID) []*Receipt {
 func newHomeSearches(ids []receipt.ID) []*homeSearch {
 	searches := make([]*homeSearch, len(ids))
 	for index, id := range ids {
-		searches[index] = &homeSearch{id: id}
+		searches[index] = &homeSearch{id: id, home: id.GetHome()}
 	}
 	return searches
 }
@@ -196,7 +198,7 @@ func (c *Client) searchAllLedgersAndHomes(ctx context.Context, ids []receipt.ID)
 		c.readEntries(ctx, open)
 		c.followEntries(ctx, open)
 		maps.DeleteFunc(records, func(search *homeSearch, record *Receipt) bool {
-			isRegistered := matchesEntry(&record.ReceiptView, search.entry)
+			isRegistered := search.matchesEntry(&record.ReceiptView)
 			if !isRegistered && search.found != nil { // The receipt has moved since the search.
 				*record = *search.found
 				record.addMissingShares(record.State.Backing, c.keyring.RetiredLedgers(), label.Set{})
@@ -224,7 +226,7 @@ func (c *Client) markUnverified(ctx context.Context, results []Receipt) {
 	searches := newHomeSearches(ids)
 	c.readEntries(ctx, searches)
 	for index, found := range candidates {
-		found.IsControllerUnverified = !matchesEntry(&found.ReceiptView, searches[index].entry)
+		found.IsControllerUnverified = !searches[index].matchesEntry(&found.ReceiptView)
 	}
 }
 

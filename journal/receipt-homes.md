@@ -33,7 +33,8 @@ show its exact state as the registry's entry, or as H's own confirmed record.
 Anything else falls back to the search of all ledgers, whose rules are unchanged. Its result is marked unless all have answered or H has registered it.
 
 In an upgraded network, L can be the apparent home of one old ID in 256. So the search still asks all ledgers there, and trusts the home only in place of those that are down.
-That leaves a hole for those IDs during an outage of the real holder. Without it, no receipt of such a network would pass during any outage. Old IDs that name none of their issuers still do not.
+That leaves a hole for those IDs during an outage of the real holder. Without it, no receipt of such a network would pass during any outage. An old ID that names none of its issuers passes only with the preimage of its issuance, so for an auditor or that issuer's operator.
+The preimage of an old split or merge proves nothing, because its order names no issuers.
 
 ## Why ten ledgers are enough for the taint
 

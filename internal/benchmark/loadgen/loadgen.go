@@ -83,6 +83,8 @@ type runner struct {
 	// warrantPrefix is unique, so that a trace can run twice on one network.
 	warrantPrefix string
 	scheduler
+	// hasShed is set if the SDK has shed a call within the current second.
+	hasShed            atomic.Bool
 	probes             sync.WaitGroup
 	probeCount         atomic.Int64
 	archiveSampleCount atomic.Int64
@@ -159,6 +161,7 @@ func (r *runner) monitorProgress() {
 			return
 		case <-ticker.C:
 		}
+		r.hasShed.Store(false)
 		r.mutex.Lock()
 		if !r.DropShed {
 			r.updateWeightLimit()

@@ -210,9 +210,10 @@ func (r *runner) buildOrder(current *task, request *client.Request) (err error) 
 		}
 		order.Items = append(order.Items, item)
 	}
-	err = r.client.CheckLoad(request)
-	if err != nil {
-		return err
+	if r.hasShed.Load() { // The submission checks it anyway. This only spares the signature of an order that is shed.
+		if err := r.client.CheckLoad(request); err != nil {
+			return err
+		}
 	}
 	hasLock := current.newHolder != nil
 	for index := range order.Items { // Only a merge has several inputs, and no lock allows it.

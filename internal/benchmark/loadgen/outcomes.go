@@ -26,6 +26,9 @@ func computeRetryDelay(retryCount int) time.Duration {
 
 // handleCallError restarts current if the SDK has rejected its call before any effect, and otherwise fails it.
 func (r *runner) handleCallError(current *task, err error) {
+	if !r.hasShed.Load() {
+		r.hasShed.Store(errors.Is(err, client.ErrOverloaded))
+	}
 	if errors.Is(err, client.ErrOverloaded) && r.mayDropTask(current) {
 		r.dropTask(current)
 		return
