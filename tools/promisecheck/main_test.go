@@ -118,9 +118,8 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: outageArguments, ExpectedOutput: "violation of unverified",
 		},
 		{
-			Name: "search_waits_for_earlier_controller", File: "../../client/find_verify.go",
-			Old:           "if isActive(*selected) && isFirstIssuerTombstone(",
-			New:           "if isActive(*selected) && selected.State.Backing.Issuers().Intersects(answered) {\n\t\treturn false\n\t} else if isActive(*selected) && isFirstIssuerTombstone(",
+			Name: "search_needs_unrelated_ledger", File: "../../client/find.go", Old: "return results, c.AddTaint(ctx, results)",
+			New:           "if !results[0].Unavailable.IsEmpty() {\n\t\treturn nil, ErrUnavailable\n\t}\n\treturn results, c.AddTaint(ctx, results)",
 			TestArguments: outageArguments, ExpectedOutput: "violation of isolation",
 		},
 		{
