@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -75,7 +76,9 @@ func (run *benchRunFlags) replayInProcesses(ctx context.Context, env *environmen
 	for index := range run.clientCount {
 		group.Go(func() error { return p.runChild(ctx, index) })
 	}
-	go p.printProgress(ctx)
+	var progress sync.WaitGroup
+	progress.Go(func() { p.printProgress(ctx) })
+	defer progress.Wait() // group.Wait ends ctx.
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
