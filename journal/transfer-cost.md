@@ -93,6 +93,7 @@ rely on the source, which may be dishonest. Under a shortage of CPU time, follow
 | Loading each prefetched slot at once | 0 to 2% slower |
 | Prefetching into the second-level cache | 13 to 16% slower |
 | 32 partitions for single transfers instead of 16 | 14% slower on 7 threads, in one run each on a loaded machine |
+| Prefetches of 20 writes at a time in the merge, instead of 64 | 1% |
 | Huge pages for small tables | 1% |
 | A base point table of 786 KiB | 5% of verification with AVX2. Each command would have to build it. |
 | Tables of 48 KiB for busy keys | 1 to 3% |
@@ -105,4 +106,9 @@ rely on the source, which may be dishonest. Under a shortage of CPU time, follow
 - **Execution is flat.** A transfer makes about 19 table writes and 25 reads, which are 43% of it. No single step that we found is worth more than 3%.
 - **Signatures without IFMA** take 47 µs, and a quarter of the busiest leader's CPU time. The multiplication is near the processor's limit.
 - **The merge of the partitions** is a fifth of their CPU time and 30% of their elapsed time, because each table is one task. Only [separate stores](partitions.md#options) remove it.
+- **The execute stage waits.** In a cluster's profile at `2f7e773f`, with all the changes above and IFMA, it was busy for 5.4 of 8 s, and its own thread computed for 2.7. A block has up to nine points at which
+  it waits for other threads. That leader later peaked above 100,000 requests/s with 4.4 of its 8 cores. The earlier cluster had no IFMA, so the two do not compare.
+- **Partial checks end at the highest rates.** On both clusters, the busiest ledger had few partial locks above 65,000 requests/s, and few timeouts. So each follower verified everything, with 1.5 cores instead of
+  0.5 without IFMA. We suspect that pings queue behind proposals, so that peers seem distant. This is not confirmed or changed.
+- **The leader verifies the signatures in messages**, with 0.6 of its 5.4 cores. If each follower checked two thirds of those, a partial lock would still cover each by an honest replica. That is not built.
 - **Each `Sealed` still scans all reservations**, at most once per block. That is not changed.
