@@ -15,6 +15,7 @@ import (
 
 // ExportTradeProof is EncodeTradeProof for a caller that has only the order ID. Unless SaveTradeProof has
 // kept the proof, it reads the order, its signatures and its input states from the archive of the destination, or else of the sources.
+// It returns ErrUnavailable if the order is still Pending when ctx ends.
 func (c *Client) ExportTradeProof(ctx context.Context, id receipt.OrderID) ([]byte, error) {
 	saved := c.findSavedTradeProof(id)
 	if saved != nil {
@@ -23,6 +24,9 @@ func (c *Client) ExportTradeProof(ctx context.Context, id receipt.OrderID) ([]by
 	outcome, err := c.GetFastOutcome(ctx, id)
 	if err != nil {
 		return nil, err
+	}
+	if outcome.Status == Pending && !outcome.IsUnknownID { // It may be saved, in a ledger or an archive that is down.
+		return nil, fmt.Errorf("%w: order %v is PENDING", ErrUnavailable, id)
 	}
 	return c.fetchTradeProof(ctx, &outcome)
 }

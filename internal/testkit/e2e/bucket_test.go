@@ -114,6 +114,12 @@ func TestFailingBucketStopsNoOrderAndLosesNothing(t *testing.T) {
 		if errors.Is(err, client.ErrPruned) || errors.Is(err, client.ErrNotFound) || outcome.Status == client.Refused {
 			t.Fatalf("during fault %d, a saved transfer has the outcome %v with error %v", index, outcome.Status, err)
 		}
+		ctx, cancel = context.WithTimeout(t.Context(), time.Second)
+		_, err = n.sdk.ExportTradeProof(ctx, n.samples[0].ID)
+		cancel()
+		if !errors.Is(err, client.ErrUnavailable) {
+			t.Fatalf("during fault %d, the proof of a saved transfer has error %v, expected a retryable one", index, err)
+		}
 		n.addSample()
 	}
 	requireNoError(t, n.objects.Server.Start(t.Context()))
