@@ -1,0 +1,76 @@
+package channel
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// measureWorstDelay has ledger 0 send all others a message twice a second, and returns the longest time that one took to the last ledger.
+func (n *testNetwork) measureWorstDelay(duration time.Duration, getDelay func(sent packet, elapsed time.Duration) time.Duration) (worst time.Duration) {
+	const sendInterval = 500 * time.Millisecond
+	receivers, observed := label.NewRangeSet(len(n.ledgers)).Subtract(label.NewSet(0)).Members(), n.ledgers[len(n.ledgers)-1]
+	arrivals := map[time.Duration][]packet{}
+	var sendTimes []clock.Instant
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += stepDuration {
+		if elapsed%sendInterval == 0 {
+			n.ledgers[0].commitBlock(true, receivers...)
+			sendTimes = append(sendTimes, n.now)
+		}
+		for _, sent := range n.takePackets() {
+			arrival := elapsed + getDelay(sent, elapsed).Truncate(stepDuration)
+			arrivals[arrival] = append(arrivals[arrival], sent)
+		}
+		n.packets = slices.Clone(arrivals[elapsed])
+		n.runFor(stepDuration)
+		if receivedCount := len(observed.received[0]); receivedCount < len(sendTimes) {
+			worst = max(worst, n.now.Sub(sendTimes[receivedCount]))
+		}
+	}
+	return worst
+}
+
+func TestLeaderThatSlowsItsDeliveriesGraduallyIsBypassed(t *testing.T) {
+	knownbug.ExpectFailure(t, `a message took 8\.\d+s`, func(t *testing.T) {
+		worst := newTestNetwork(t, 2, DefaultOptions()).measureWorstDelay(80*time.Second, func(sent packet, elapsed time.Duration) time.Duration {
+			if sent.from == (proof.ReplicaID{}) {
+				return min(elapsed/8, 8500*time.Millisecond)
+			}
+			return 0
+		})
+		if limit := (maxTimeoutFactor + 1) * DefaultOptions().RetransmitTimeout; worst > limit {
+			t.Errorf("a message took %v, limit is %v", worst, limit)
+		}
+	})
+}
+
+// measureBypass returns the worst delay of a channel whose receiving leader stops reading, while slowCount other ledgers acknowledge late.
+func measureBypass(t *testing.T, slowCount label.LedgerID) time.Duration {
+	const ledgerCount, duration, silenceStart = 17, 50 * time.Second, 40 * time.Second
+	return newTestNetwork(t, ledgerCount, DefaultOptions()).measureWorstDelay(duration, func(sent packet, elapsed time.Duration) time.Duration {
+		switch {
+		case sent.from.Ledger > 0 && sent.from.Ledger <= slowCount:
+			return min(elapsed/8, 5*time.Second)
+		case elapsed > silenceStart && sent.from.Ledger == 0 && sent.to == proof.ReplicaID{Ledger: ledgerCount - 1}:
+			return duration
+		}
+		return 0
+	})
+}
+
+func TestSlowLedgersDelayNoOtherRetransmission(t *testing.T) {
+	requireTimelyBypass := func(t *testing.T, slowCount label.LedgerID) {
+		if worst, limit := measureBypass(t, slowCount), 2*DefaultOptions().RetransmitTimeout; worst > limit {
+			t.Errorf("a message took %v with %d slow ledgers, limit is %v", worst, slowCount, limit)
+		}
+	}
+	t.Run("two", func(t *testing.T) { requireTimelyBypass(t, 2) })
+	t.Run("four", func(t *testing.T) {
+		knownbug.ExpectFailure(t, "with 4 slow ledgers", func(t *testing.T) { requireTimelyBypass(t, 4) })
+	})
+}
