@@ -28,9 +28,9 @@ func (l *listing) isCovered(o *output) bool {
 	return l.isListed[o] || !l.isRequired(o) || o.consumer != nil && o.consumer.submittedAt < l.End && !slices.ContainsFunc(o.children, isMissing)
 }
 
-// isComparable is false if the list says that it may show parent and child at different moments.
+// isComparable is false if the list may show parent and child at different moments, and says so. Its word alone does not exempt it.
 func (l *listing) isComparable(parent, child *output) bool {
-	return !l.IsInexact || parent.ID == child.ID
+	return !l.IsReadInParts || !l.IsInexact || parent.ID == child.ID
 }
 
 func (l *listing) hasListedAncestor(o *output) bool {

@@ -25,7 +25,22 @@ func (c *checker) checkOutage(recorded *call) {
 		c.require(recorded.Stopped.IsSubsetOf(recorded.Unavailable), ruleUnverified, recorded,
 			"unavailable ledgers are %v, expected at least %v", recorded.Unavailable, recorded.Stopped)
 	}
+	if recorded.Kind == callFind {
+		c.checkControllerMark(recorded, &recorded.Views[0])
+	}
 	if recorded.HasOneRunningLedger && hasLiveView && slices.Contains([]callKind{callRead, callFind, callHoldings, callProof}, recorded.Kind) {
 		c.require(recorded.IsTaintUnverified, ruleUnverified, recorded, "the taint counts as verified, although only the controller was running")
+	}
+}
+
+// checkControllerMark checks controller_unverified of a search that has found view.
+func (c *checker) checkControllerMark(recorded *call, view *message.ReceiptView) {
+	if home := view.State.ID.GetHome(); view.Status.IsLive() && recorded.Stopped.Contains(home) {
+		c.require(recorded.IsControllerUnverified, ruleUnverified, recorded, "the controller counts as verified, although the receipt's home %d was stopped", home)
+	}
+	if recorded.IsControllerUnverified && recorded.Unavailable.IsEmpty() {
+		// A fault can delay the registration of a confirmed record. None is delayed in the final phase.
+		c.require(view.Status == message.StatusActive && view.Confirmed && !recorded.IsFinal, ruleUnverified, recorded,
+			"the controller of the %v record is unverified, although every ledger has answered", view.Status)
 	}
 }

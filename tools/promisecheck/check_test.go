@@ -106,6 +106,14 @@ var alterations = []struct {
 	}},
 	{ruleUnverified, "unavailable ledgers", func(c []call) { c[holdingsIndex].Stopped.Add(0) }},
 	{ruleUnverified, "only the controller", func(c []call) { c[holdingsIndex].HasOneRunningLedger = true }},
+	{ruleUnverified, "was stopped", func(c []call) {
+		found := &c[destinationReadIndex]
+		found.Kind, found.Stopped = callFind, label.NewSet(found.Views[0].State.ID.GetHome())
+		found.Unavailable = found.Stopped
+	}},
+	{ruleUnverified, "every ledger has answered", func(c []call) {
+		c[destinationReadIndex].Kind, c[destinationReadIndex].IsControllerUnverified = callFind, true
+	}},
 	{ruleFinalOutcome, "is REFUSED", func(c []call) { c[statusIndex].Status = client.Refused }},
 	{ruleFinalOutcome, "is SAVED", func(c []call) { c[statusIndex].Views[0].TaintedBy.Add(0) }},
 	{ruleTaint, "is tainted", func(c []call) { c[destinationReadIndex].Views[0].TaintedBy.Add(0) }},

@@ -21,7 +21,7 @@ const (
 )
 
 // recordFinalState runs after the workers. It asks for every outcome again, and
-// reads every receipt at every ledger, its history and every listing.
+// reads every receipt at every ledger and by a search, its history and every listing.
 func (r *recorder) recordFinalState() {
 	time.Sleep(maxLifetime)
 	log.Printf("submitting %d orders again", len(r.orders))
@@ -57,6 +57,10 @@ func (r *recorder) recordFinalState() {
 			if view.Status.IsLive() {
 				terms := call{Interface: drawWeightedInterface(), Ledger: ledger, ReceiptID: view.State.ID}
 				group.Go(func() error { r.readHistory(terms, finalPhaseTimeout); return nil })
+				group.Go(func() error {
+					r.findReceipt(call{Interface: terms.Interface}, finalCallTimeout, view.State.ID)
+					return nil
+				})
 			}
 		}
 	}

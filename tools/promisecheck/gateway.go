@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 )
 
 // tesseraSubcommand makes this executable run the production command line.
@@ -33,6 +34,7 @@ type gateway struct {
 	mutex          sync.RWMutex
 	process        *exec.Cmd
 	address, token string
+	startCount     atomic.Int64
 }
 
 func newGateway(profileDirectory string) *gateway {
@@ -79,6 +81,7 @@ func (g *gateway) restartProcess(ctx context.Context) error {
 		return err
 	}
 	g.process = process
+	g.startCount.Add(1)
 	var started map[string]string
 	if err := json.NewDecoder(output).Decode(&started); err != nil {
 		return fmt.Errorf("start the gateway: %w", err)

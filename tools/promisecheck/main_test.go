@@ -109,6 +109,11 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: outageArguments, ExpectedOutput: "violation of retirement",
 		},
 		{
+			Name: "search_never_marks_the_controller", File: "../../client/find_home.go",
+			Old: "found.IsControllerUnverified = !found.Unavailable.IsEmpty() || ", New: "found.IsControllerUnverified = ",
+			TestArguments: outageArguments, ExpectedOutput: "violation of unverified",
+		},
+		{
 			Name: "search_hides_unavailable_ledgers", File: "../../client/panel.go", Old: "\tunavailable = c.listPanel()\n",
 			New:           "\tunavailable = c.listPanel()\n\tdefer func() { unavailable = label.Set{} }()\n",
 			TestArguments: outageArguments, ExpectedOutput: "violation of unverified",

@@ -51,7 +51,12 @@ func (r *recorder) recordOutages(cluster *chaos.Cluster) error {
 		return err
 	}
 	err = r.runDuringOutage(cluster, chaos.Kill, label.NewSet(killedLedger), func(group *errgroup.Group) {
-		group.Go(func() error { return r.cancelBlockedTransfer(blocked) })
+		group.Go(func() error {
+			for _, via := range allInterfaces { // The home of its ID is killed.
+				r.findReceipt(call{Interface: via, MustSucceed: true}, outageCallTimeout, blocked.ID)
+			}
+			return r.cancelBlockedTransfer(blocked)
+		})
 		for _, state := range states {
 			group.Go(func() error { return r.findAndMoveReceipt(state) })
 		}

@@ -112,7 +112,7 @@ func (r *recorder) callGateway(ctx context.Context, recorded *call, timeout time
 	if q.isPost {
 		q.body = []byte{}
 	}
-	for {
+	for firstStartCount := selected.startCount.Load(); ; {
 		parameters := url.Values{"timeout": {timeout.String()}, "cursor": {q.cursor}, "limit": {q.pageSize}, "ledger": {q.ledger}}
 		if q.isFast {
 			parameters.Set("fast", "true")
@@ -122,6 +122,9 @@ func (r *recorder) callGateway(ctx context.Context, recorded *call, timeout time
 		recorded.Code = status
 		if err == nil {
 			err = decodeResponse(content, recorded)
+		}
+		if q.pageSize != "" && q.cursor != "" && selected.startCount.Load() != firstStartCount {
+			recorded.IsReadInParts = true
 		}
 		q.cursor = recorded.nextCursor
 		if err != nil || q.pageSize == "" || q.cursor == "" {

@@ -110,8 +110,9 @@ type call struct {
 	Unavailable label.Set             `json:",omitzero"`
 	HasMore     bool                  `json:",omitzero"`
 	DependsOn   label.Set             `json:",omitzero"`
+	// IsReadInParts reports a long list, or one whose gateway has restarted between its pages.
 	// IsInexact is set if a list says that it can miss or repeat the metal of a merge or split.
-	IsInexact bool `json:",omitzero"`
+	IsReadInParts, IsInexact bool `json:",omitzero"`
 	// RegisteredBy has the issuers whose certificates a saved order has. Only the SDK reports them.
 	RegisteredBy label.Set `json:",omitzero"`
 	// Height is that of the block that saved the order. Only the SDK reports it.
@@ -119,10 +120,11 @@ type call struct {
 	// IsShed reports that the only submission of an order failed with client.ErrOverloaded.
 	IsShed bool `json:",omitzero"`
 	// IsPruned reports that an archive did not cover the call.
-	IsPruned             bool `json:",omitzero"`
-	IsDestinationRetired bool `json:",omitzero"`
-	IsDuplicate          bool `json:",omitzero"`
-	IsTaintUnverified    bool `json:",omitzero"`
+	IsPruned               bool `json:",omitzero"`
+	IsDestinationRetired   bool `json:",omitzero"`
+	IsDuplicate            bool `json:",omitzero"`
+	IsTaintUnverified      bool `json:",omitzero"`
+	IsControllerUnverified bool `json:",omitzero"`
 	// IsInvalidAnswer reports a malformed response, or the client's claim that a ledger broke the protocol.
 	IsInvalidAnswer bool
 	// IsMalformed means that the client has passed such an answer on instead of refusing it.
@@ -215,6 +217,9 @@ func printCallCounts(calls []call) {
 		name := recorded.formatName()
 		if recorded.hasOutcome() || recorded.Kind == callEndorse || recorded.Kind == callSetPolicy {
 			name += " " + recorded.Status.String()
+		}
+		if recorded.Kind == callSubmit && slices.ContainsFunc(recorded.Inputs, func(input receipt.State) bool { return input.Controller != recorded.Inputs[0].Controller }) {
+			name += map[bool]string{true: ", merge", false: ", basket"}[recorded.IsMerge] + " of several sources"
 		}
 		switch {
 		case recorded.IsDestinationRetired:

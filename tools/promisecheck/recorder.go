@@ -261,6 +261,7 @@ func (r *recorder) findReceipt(terms call, timeout time.Duration, id receipt.ID)
 			found, err := r.reader.FindReceipts(ctx, id)
 			for _, record := range found {
 				recorded.Ledger, recorded.Views, recorded.Unavailable = record.Ledger, []message.ReceiptView{record.ReceiptView}, record.Unavailable
+				recorded.IsControllerUnverified = record.IsControllerUnverified
 			}
 			return err
 		},

@@ -33,6 +33,7 @@ type response struct {
 	Pruned                 label.Set `json:"pruned_ledgers"`
 	Unavailable            label.Set `json:"unavailable_ledgers"`
 	Failures               []struct{ Ledger label.LedgerID }
+	ReceiptCount           *int   `json:"receipt_count"`
 	IsInexact              bool   `json:"inexact"`
 	NextCursor             string `json:"next_cursor"`
 	HasMore                bool   `json:"has_more"`
@@ -130,10 +131,6 @@ func decodeResponse(content []byte, recorded *call) error {
 		}
 		return fmt.Errorf("%s: %s", decoded.Error.Code, decoded.Error.Message)
 	}
-	// A confirmed record has the mark while its registration is delayed.
-	if recorded.Kind == callFind && decoded.IsControllerUnverified && decoded.Unavailable.IsEmpty() && (decoded.Status != "ACTIVE" || !decoded.Confirmed) {
-		return fmt.Errorf("%w: controller_unverified is %t with unavailable_ledgers %v", errMalformedResponse, decoded.IsControllerUnverified, decoded.Unavailable)
-	}
 	if decoded.Outcome != "" {
 		recorded.OrderID, recorded.Status = decoded.OrderID, outcomeNames[decoded.Outcome]
 		recorded.DependsOn, recorded.IsDestinationRetired = decoded.DependsOn, decoded.IsDestinationRetired
@@ -161,7 +158,8 @@ func decodeResponse(content []byte, recorded *call) error {
 	}
 	recorded.Unavailable, recorded.IsPruned = decoded.Unavailable, !decoded.Pruned.IsEmpty()
 	recorded.Balances, recorded.Incidents, recorded.IsTaintUnverified = decoded.Balances, decoded.Incidents, decoded.IsTaintUnverified
-	recorded.IsInexact = decoded.IsInexact
+	recorded.IsReadInParts = recorded.Kind == callExposure && recorded.Interface == viaGateway && decoded.ReceiptCount == nil
+	recorded.IsInexact, recorded.IsControllerUnverified = decoded.IsInexact, decoded.IsControllerUnverified
 	recorded.nextCursor, recorded.HasMore = decoded.NextCursor, decoded.HasMore
 	return nil
 }

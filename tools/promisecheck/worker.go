@@ -133,7 +133,7 @@ func (w *worker) transferRepeatedly() error {
 	return nil
 }
 
-// drawOrder returns an order that spends the first of w.states, and possibly the next two.
+// drawOrder returns an order that spends the first of w.states, and possibly others.
 func (w *worker) drawOrder() (order, error) {
 	first := w.states[0]
 	terms := call{Ledger: w.drawLedger(), Owner: w.drawOwner(), Inputs: []receipt.State{first}}
@@ -179,7 +179,11 @@ func (w *worker) drawOrder() (order, error) {
 	return w.signOrder(request, terms), nil
 }
 
+// drawInputs sometimes takes all states, so that an order has many sources, and several inputs at some.
 func (w *worker) drawInputs() []receipt.State {
+	if w.random.IntN(3) == 0 {
+		return slices.Clone(w.states)
+	}
 	return slices.Clone(w.states[:min(len(w.states), 2+w.random.IntN(2))])
 }
 
