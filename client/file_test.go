@@ -10,6 +10,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -74,6 +75,36 @@ func TestOrderFileRejectsEdits(t *testing.T) {
 		requireNoError(t, json.Unmarshal(content, &file))
 		edit(&file)
 		if _, err := ParseOrderFile(manifest, encodeQuery(file)); !errors.Is(err, ErrInvalidFile) {
+			t.Errorf("%s: error is %v, expected %v", name, err, ErrInvalidFile)
+		}
+	}
+}
+
+// An abbreviation has the ID of the whole merge, so its signer would also sign for the inputs that it omits.
+func TestOrderFileRejectsAnAbbreviatedMerge(t *testing.T) {
+	manifest, _ := loadFixture(t, "order-v1.json")
+	owner := identity.GetPublicKey(identity.GenerateKey())
+	states := make([]receipt.State, 2)
+	for index := range states {
+		ledger := label.LedgerID(index)
+		states[index] = receipt.State{ID: receipt.ID{1, byte(index)}, Kind: "copper/A", Backing: receipt.Backing{{Issuer: ledger, Quantity: 5}}, Owner: owner, Controller: ledger}
+	}
+	order := receipt.Order{Header: receipt.OrderHeader{Deadline: 1}, Items: []receipt.Item{receipt.NewMerge(states, owner)}}
+	order.SetIssuers(states)
+	parseFile := func(order *receipt.Order, states ...receipt.State) error {
+		file := orderFile{Format: orderFileFormat, Network: manifest.Network, Order: order.AppendTo(nil), InputStates: states, Signatures: []message.OwnerSignature{}}
+		_, err := ParseOrderFile(manifest, encodeQuery(file))
+		return err
+	}
+	requireNoError(t, parseFile(&order, states...))
+	var abbreviated *receipt.Order
+	for _, abbreviated = range order.IterateAbbreviations() {
+		break
+	}
+	substitute := states[0]
+	substitute.ID = receipt.ID{}
+	for name, shown := range map[string][]receipt.State{"all states": states, "one state": states[1:], "a zero ID": {substitute, states[1]}} {
+		if err := parseFile(abbreviated, shown...); !errors.Is(err, ErrInvalidFile) {
 			t.Errorf("%s: error is %v, expected %v", name, err, ErrInvalidFile)
 		}
 	}
