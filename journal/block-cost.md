@@ -164,6 +164,8 @@ On a cluster with 200 ledgers at 100,000/s, a third of the small ledgers' blocks
 
 `TestBusyReplicasWaitForALatePartialPrepare` fails without either change. The estimated gain is a tenth of those replicas' CPU time. It was not timed alone.
 
+On dedicated machines, the busiest ledger had no partial lock above about 65,000 requests/s, probably because pings queued behind its proposals of 3 MB. The tolerated round trip now grows with the block. That was not timed either.
+
 ### The regression between `e810723a` and `cc5b5a37`
 
 Three more alternating pairs at 30,000/s took 855, 651 and 636 µs before, and 687, 675 and 681 after, with up to 21% of steal time. So the difference was 4 to 7% here. **We found two contributors, and cannot say that they are all.**

@@ -9,8 +9,10 @@ import (
 // A partial lock waits for the farthest follower, and an ordinary one only for the second nearest.
 // So the replicas of a busy ledger measure their round trips with their periodic statuses.
 const (
-	// distantRoundTrip is the one from which that wait is longer than the checks that it saves.
+	// distantRoundTrip is the one from which that wait is longer than the checks that it saves in a small block.
 	distantRoundTrip = 12 * time.Millisecond
+	// savedCheckTimePerByte also allows for the pings that queue behind large proposals.
+	savedCheckTimePerByte = partialTimeoutPerByte / 2
 	// distancePingBit tells these pings from the others.
 	distancePingBit = 1 << 61
 )
@@ -39,6 +41,8 @@ func (c *Core) recordDistance(from uint8, response uint64) {
 	}
 }
 
-func (c *Core) hasDistantPeer() bool {
-	return slices.ContainsFunc(c.peers[:], func(p peer) bool { return p.roundTrip > distantRoundTrip })
+// hasDistantPeer reports whether the wait for the farthest peer would exceed the saved checks of payloadBytes.
+func (c *Core) hasDistantPeer(payloadBytes int) bool {
+	limit := distantRoundTrip + time.Duration(payloadBytes)*savedCheckTimePerByte
+	return slices.ContainsFunc(c.peers[:], func(p peer) bool { return p.roundTrip > limit })
 }

@@ -57,7 +57,7 @@ func (c *Core) expectsPartialLock(block *Block) bool {
 	hasSlowRounds := c.monitor.slowTime > slowPeriod/2
 	hasLaggingPeer := slices.ContainsFunc(c.peers[:], func(p peer) bool { return p.isLagging })
 	return len(block.Payload) >= c.options.PartialCheckBytes && c.countVotingReplicas() == proof.ReplicaCount &&
-		!hasSlowRounds && !hasLaggingPeer && (!c.hasDistantPeer() || !c.application.HasIdleCPU()) && (hasRecentLock || block.Height%partialRetryInterval == 0)
+		!hasSlowRounds && !hasLaggingPeer && (!c.hasDistantPeer(len(block.Payload)) || !c.application.HasIdleCPU()) && (hasRecentLock || block.Height%partialRetryInterval == 0)
 }
 
 // advancePartialCheck takes a follower's next step towards the partial prepare of s.

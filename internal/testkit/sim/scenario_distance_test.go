@@ -45,6 +45,20 @@ func TestDistantReplicasDoNotWaitForPartialLocks(t *testing.T) {
 	})
 }
 
+func TestDistantReplicasWaitForThePartialLockOfALargeBlock(t *testing.T) {
+	t.Parallel()
+	runAtDistance(t, "large_blocks", func(s *busyScenario) {
+		s.measureWorstLatency(4 * time.Second) // The estimate of the distance rises in steps.
+		follower := s.Nodes[1]
+		before := follower.Status().Consensus.VotesWithPartialLock
+		for range 64 { // Followers try partial checks again at every 16th height.
+			s.submitPadding(3<<19, s.Nodes[0])
+			s.RunFor(60 * time.Millisecond)
+		}
+		s.expect(follower.Status().Consensus.VotesWithPartialLock > before, "no large block had a partial lock")
+	})
+}
+
 // Site 0 has the leaders of all ledgers.
 func TestLossOfADistantSite(t *testing.T) {
 	t.Parallel()
