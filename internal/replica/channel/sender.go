@@ -205,9 +205,13 @@ func (e *Endpoint) awaitTables() {
 
 func (e *Endpoint) sendNewBatches(now clock.Instant, id label.LedgerID) {
 	peer, sender := &e.peers[id], &e.senders[id]
-	receivers := proof.SignerSet(1 << proof.LeaderIndex(peer.view))
+	var receivers proof.SignerSet
 	if now < sender.fallbackEnd {
 		receivers = 1 << e.config.ID.Index
+	}
+	// A leader keeps its direct route. A lying follower could otherwise forward only retransmissions, and so renew the fallback forever.
+	if receivers == 0 || e.hasLedLastCommit() {
+		receivers |= 1 << proof.LeaderIndex(peer.view)
 	}
 	firstCount := sender.nextCount
 	for e.canSendBatches(peer, sender) {

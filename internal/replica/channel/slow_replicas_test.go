@@ -74,3 +74,36 @@ func TestSlowLedgersDelayNoOtherRetransmission(t *testing.T) {
 		knownbug.ExpectFailure(t, "with 4 slow ledgers", func(t *testing.T) { requireTimelyBypass(t, 4) })
 	})
 }
+
+// The receiver's follower with the index of the sender's leader forwards only retransmissions, and the sender has a dead replica.
+func TestFollowerCannotCaptureTheRouteOfALeader(t *testing.T) {
+	network := newTestNetwork(t, 2, DefaultOptions())
+	sender, receiver := network.ledgers[0], network.ledgers[1]
+	receiver.setView(3)
+	receiver.commitBlock(true, 0)
+	network.runFor(2 * time.Second)
+	dead, liar := proof.ReplicaID{Index: 1}, proof.ReplicaID{Ledger: 1}
+	isCutOff, hasReachedLiar := true, map[uint64]bool{}
+	network.isDropped = func(sent packet) bool {
+		if sent.to == liar && sent.from.Ledger == 0 {
+			sequence := mustParse(t, sent).EndSequence()
+			isFirstCopy := !hasReachedLiar[sequence] && !isCutOff
+			hasReachedLiar[sequence] = true
+			return isFirstCopy
+		}
+		return sent.from == dead || sent.to == dead || isCutOff && sent.from.Ledger == 0
+	}
+	sender.commitBlock(true, 1)
+	network.runFor(1450 * time.Millisecond)
+	network.expectDelivered()
+	isCutOff = false
+	for index := range 10 {
+		sender.commitBlock(true, 1)
+		network.runFor(3 * stepDuration)
+		if sentCount, receivedCount := len(sender.sent[1]), len(receiver.received[0]); receivedCount != sentCount {
+			t.Errorf("%d of %d messages have arrived %v after message %d was sent", receivedCount, sentCount, 3*stepDuration, index)
+		}
+		network.runFor(3 * time.Second)
+	}
+	network.expectDelivered()
+}
