@@ -35,7 +35,7 @@ Compared on paper:
 | **A listing that starts after the height** | 1 | Listings are untrusted, but a wrong one can only cause an error: the table signs its name. |
 
 Files are uploaded unchanged, so frames are opaque, a release's archive moves without a decode, and an operator can copy the objects back. Directories of 65,536 heights keep a `file://` listing short.
-Names have the first and last times, so a search by time is a 16-ary search of listings: 6 rounds for 8 million files. A second set of objects named by time would need one round, but
+Names have the first and last times, so a search by time is a 16-ary search of listings of 32 names: 5 or 6 rounds for 8 million files. A second set of objects named by time would need one round, but
 an idle week or a backfill leaves holes in it that a listing cannot tell from a loss.
 
 Archive objects are never deleted, and roots never overwritten. That is why an old directory, a changed URL and a mistaken repair destroy nothing. A replica lists the roots before each write, and
@@ -70,7 +70,33 @@ Every reader had assumed a disk. These needed a change:
 
 ## Measurements
 
-See the commands in [benchmarking](../docs/benchmarking.md#age).
+[Performance](../docs/performance.md#object-storage) has the commands and the results at `ed24ee09`. These runs came before or beside them.
+
+**The first lookups,** on an overloaded machine, with 2 ledgers and 0.37 and 3.65 million transfers. Medians of three, in ms, with the requests of one replica:
+
+| Lookup | Small | Ten times as much |
+|---|---|---|
+| Outcome | 212 (7) | 214 (23) |
+| History | 392 (7) | 449 (26) |
+| Proof of the trade | 227 (7) | 218 (23) |
+| Block by time | 222 (37) | 339 (53) |
+
+The search by time took 1.53 times as long, because each listing used only its first name. It now uses 32, and the later run's ratio is 1.06. The same run kept 65 to 78 MiB of history
+for a `retention_size` of 32 MiB: the index of evicted blocks could take a whole retention size, as that of pruned blocks does. With a bucket it now takes a quarter.
+
+**The tail.** The median p99 with a bucket is within the range without one, but only because the host stole CPU time in the first runs. The four quiet runs have 211 and 211 ms without a bucket, and 279 and 307 with it.
+We suspected the comparison: with 32 MiB, a ledger that prunes skips the compaction of a log that it will delete. So both sides ran again with the default retention size, on 8 cores of a busy machine,
+with 10 ledgers at 8,000/s for 40 s:
+
+| | p50, ms | p99, ms | CPU of the network and the load generator, µs per transfer |
+|---|---|---|---|
+| Without a bucket | 110; 111; 108 | 274; 203; 244 | 544; 540; 542 |
+| With one | 137; 120; 147 | 279; 240; 340 | 519; 532; 503 |
+
+That does not remove the difference. The replicas use no more CPU time, but SeaweedFS and the proxy share their cores and their disk in both experiments. That is the likely cause, and it is not proven:
+no run had the server on another machine.
+
+**Not run:** 50 million transfers on 40 ledgers, whose 160 prefixes need 110 GB. Two ledgers with 8.2 million give each replica the archive that the busiest of 40 has after about 50 million.
 
 ## Ten years
 
