@@ -130,3 +130,7 @@ At `729419fc`, 20,000 new honest seeds from 1,000,000 and 20,000 new dishonest o
 2. **Two slow replicas of one ledger set the network's p99.** No leader change helps there. Less CPU time per transfer gives them slack, and the partitions cost 41 to 86% more than serial execution.
 3. **Large blocks are not pipelined within themselves.** The busiest ledger's take 60 to 100 ms each, and a sale can pass it more than once.
 4. **500,000/s needs a third less CPU time at the busiest ledger.** Compressed proposals and a shared archive encoding are not built.
+
+## After the work on cost
+
+The question is the second one again: what rate does the cheaper replica reach, does it hold 300,000/s for 10 minutes, and what limits the busiest leader? The faults and the four sites are repeated with it.
