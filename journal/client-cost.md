@@ -74,3 +74,33 @@ and reopened in 4.2 s instead of 2.3; I did not separate that from the machine's
 **The cost of random keys is not flat.** Each lookup reads a block of the last level, for which Pebble uses no filter, and compactions rewrite old keys.
 A filter there would take 125 MB per hour at the peak. Memory grows until the block cache of 512 MiB is full, and then with the file count. Reopening
 did not grow at these sizes. 100 million keys were not measured.
+
+## The generator's budget of 35 µs
+
+**It is missed.** The generator took 45 µs per transfer with IFMA on 8 shared cores, and 50 without IFMA on 32. No function has over 4% of the profile, apart from system calls.
+
+| Part | Share |
+|---|---|
+| gRPC, TLS, system calls and the scheduler | 27% |
+| Outcomes: proofs, comparison with the order, and the model | 19% |
+| Submission: the limiter, encoding and three trackers | 16% |
+| Building orders and starting reads | 12% |
+| Signing | 8% |
+| Reading the trace | 8% |
+
+Most of the samples outside the kernel are cache misses, because an order's 1.2 KB have left the cache when its outcome arrives. Three generators ran at the same time against one
+network, at 5,000/s each, so that they shared the host's noise:
+
+| Version | µs per transfer |
+|---|---|
+| Before | 54.7; 56.8; 63.7 |
+| Operations and tasks are prefetched whole, in batches | 51.4; 51.0; 61.3 |
+| And a full batch lingers a third of the usual time, instead of 10 ms | 57.7; 53.9; 62.6 |
+
+The last was dropped: it showed no gain at that rate, and adds latency. The generator also asks the limiter before signing only while it is being shed, which was 2.4% of the profile.
+What remains needs fewer messages per transfer, or smaller proofs: each outcome carries its own Merkle path, and the client copies and keeps it.
+
+## Auditors with many ledgers
+
+A devnet's auditors together took 0.16 cores on 60 ledgers at 20 transfers/s, and 0.20 at 3,000/s. On 10 ledgers at 17,000/s they took 0.17. The fixed part is two queries per ledger every 0.4 to 1 s, and a scan that is limited to 25,000 receipts
+a second whatever the size. An auditor must read every ledger, so that part cannot follow the traffic, but it extrapolates to about half a core at 200 ledgers. Nothing was changed.
