@@ -50,3 +50,14 @@ The unchanged script then finished twice, but only a few seconds before its limi
 
 **Open.** The fix itself limits the throughput once the latency is a large part of the lifetime. In the limiter's model, at a latency of 0.9 s, it admits 25,000 orders with a lifetime
 of 2 s in 10 s, against 51,000 with 30 s. `TestBurstWithShortLifetimeKeepsGoodput` is expected to fail.
+
+**A lifetime of 500 ms at 12,000/s.** On 8 idle cores with 10 ledgers, three runs had no expiry, and a p99 of 385, 156 and 217 ms. On a busy host, five runs had 0 to 5,795 expiries of 119,719 orders.
+After one late outcome, the limiter permits an eighth of the lifetime, 62 ms, which is less than four blocks take. In its model, a stall of 300 ms then sheds half of a sustainable load for a minute.
+
+| Attempt | Result |
+|---|---|
+| Add the lowest recent mean latency | That estimate creeps up under overload: a p99 of 630 ms in the model, against a limit of 500 |
+| Use the window's latency floor | It is never set for a client that is shed from its start. |
+| Permit 250 ms, up to half of the lifetime | It fixes the model. Idle cores: no expiry, p99 150, 190 and 195 ms. Busy host: 7,964, 2,981 and 9,143 expiries, against 5,795, 0 and 68 in the alternate runs. |
+
+The host's load varied a lot between those runs, but an expiry costs more than a shed attempt, so the last is only `experiments/sdkoverload/short-lifetime-floor.patch`.

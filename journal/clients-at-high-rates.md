@@ -108,3 +108,20 @@ On the cluster at 300,000/s, each auditor then used 0.65 to 1 core, and 3.2 GiB 
 so it now has the gateway's heap policy. Side by side at 20,000/s for 75 s, that took 309 MiB instead of 362, with equal CPU time; a large heap was not measured.
 
 The tables take about 140 bytes for each receipt that has moved. Tables of our own with open addressing would save more, but nothing needs that yet.
+
+## An outage and an overload, measured again
+
+10 ledgers on 8 cores of an otherwise idle machine, at 8,000/s. In the first run of each row, an overloaded network used the other cores and the same disk. No operation failed.
+
+| Case | Result |
+|---|---|
+| `stop-ledger` for 15 s: p99 of the other transfers meanwhile | 162; 135; 133 ms |
+| The same: time until the p99 of all transfers is normal again | 11.0; 8.0; 9.0 s |
+| The issuer of half of the sales is down for 25 s of 45: p99 of the others, per second of the outage | 105 to 164 ms |
+| The same, in the worst second after its return; over the whole run | 2,654; 1,196; 1,393 ms; and 1,835; 811; 901 ms |
+
+After the return, the generator repeats about 100,000 refused orders as fast as the SDK admits them. The SDK allows a queue of 1.2 s, and the other sales wait in it too. A slower
+repetition would improve that figure, but it would change the workload and not the product, so we left it.
+
+`overload:capacity=24000,seconds=60` offered 72,000/s, and saved 37,620/s at a p99 of 1.5 s, in one run. That capacity was assumed, and is too low, so the load was only about twice the real one. Our
+runs to find it had too few receipts, and stopped at 19,000/s on dependent transfers.

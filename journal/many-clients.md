@@ -33,3 +33,12 @@ So the clients' 2 cores stay. On 8 cores they make the machine busy, which lengt
 
 Not built: closing the connections of a ledger that is no longer used, and rarer keepalives. Each connection still costs a ping every 10 s.
 
+## On 32 cores
+
+`measure -ledgers 10 -receipts 200000 steady:rate=2000,seconds=12 steady:rate=2000,seconds=12,clients=100`, three runs. **The target is met there.** 1,000 clients on several machines were not measured.
+
+| | One client | 100 clients |
+|---|---|---|
+| p99, ms | 120; 127; 120 | 123; 125; 124 |
+| Clients' cores | 0.35 to 0.38 | 2.26 to 2.38 |
+| Replicas' cores | 3.6 to 3.9 | 4.8 to 5.0 |
