@@ -107,8 +107,21 @@ func (s *lieScript) signTransferWithOptions(state receipt.State, destination lab
 	return request
 }
 
+// transferReceipt repeats an order that its source has rejected because of an overlapping fault.
 func (s *lieScript) transferReceipt(state receipt.State, destination label.LedgerID) message.ReceiptView {
-	return s.submitUntilSaved(s.signTransfer(state, destination))
+	return s.runStep(func() ([]message.ReceiptView, error) {
+		for {
+			request, err := s.SignTransfer([]receipt.State{state}, destination, lieOptions)
+			if err != nil {
+				return nil, err
+			}
+			outcome, err := s.RequireOutcome(s.ctx, request, client.Saved)
+			isUnresponsive := outcome.Reason == message.ReasonDestinationUnresponsive || outcome.Reason == message.ReasonIssuerUnresponsive
+			if !isUnresponsive || outcome.Event().Kind != message.EventRejected || sleepFor(s.ctx, recoveryPollInterval) != nil {
+				return outcome.Receipts, err
+			}
+		}
+	})
 }
 
 // acquireReceipt returns a receipt of the honest issuer that the liar controls.

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -83,7 +84,7 @@ func (e *executor) runFault(ctx context.Context, fault Fault) error {
 		return err
 	}
 	if err := sleepUntil(ctx, end); err != nil {
-		return err
+		return errors.Join(err, e.cluster.endFault(resolved)) // The caller may continue with the cluster.
 	}
 	record.End = receipt.NewTimestamp(time.Now())
 	e.history.WriteRecord(record)

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"context"
 	"errors"
 	"io"
 	"strings"
@@ -40,6 +41,27 @@ func TestLateFaultKeepsItsDuration(t *testing.T) {
 	if elapsed := time.Since(start); elapsed < duration {
 		t.Errorf("the fault lasted %v, expected at least %v", elapsed, duration)
 	}
+}
+
+func TestAbortedScheduleEndsItsFaults(t *testing.T) {
+	network, err := devnet.Create(t.TempDir(), devnet.Options{LedgerCount: 1})
+	expectNoError(t, err)
+	network.Executable, network.ReplicaArguments = "true", []string{replicaCommandName}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	aborted := executor{cluster: AttachCluster(network), history: calllog.NewWriter(io.Discard), progress: cancelingWriter(cancel), start: time.Now()}
+	err = aborted.runFault(ctx, Fault{Kind: LyingReplica, Target: "0/1", Behavior: "all", Duration: Duration{time.Hour}})
+	if activeCount := len(aborted.cluster.active); !errors.Is(err, context.Canceled) || activeCount > 0 {
+		t.Errorf("error is %v with %d active faults, expected context.Canceled and none", err, activeCount)
+	}
+}
+
+// cancelingWriter cancels a context at the first progress report, which is that of a fault's start.
+type cancelingWriter context.CancelFunc
+
+func (cancel cancelingWriter) Write(report []byte) (int, error) {
+	cancel()
+	return len(report), nil
 }
 
 func TestInjectedFaultIsInForceOnReturn(t *testing.T) {

@@ -76,6 +76,11 @@ func (c *Cluster) RunTrace(ctx context.Context, input io.Reader, faults []Fault,
 		return nil, err
 	}
 	defer sdk.Close()
+	lieClient, err := client.Open(c.Directory) // The load's client sheds orders while a fault makes them queue.
+	if err != nil {
+		return nil, err
+	}
+	defer lieClient.Close()
 	historyFile, err := os.Create(filepath.Join(c.Directory, historyFileName))
 	if err != nil {
 		return nil, err
@@ -85,7 +90,7 @@ func (c *Cluster) RunTrace(ctx context.Context, input io.Reader, faults []Fault,
 	var schedule, supervisor sync.WaitGroup
 	options.Profile, options.History, options.Probes = identity.Profile{Directory: c.Directory}, calllog.NewWriter(historyFile), true
 	options.OnStart = func() {
-		faultExecutor := &executor{cluster: c, client: sdk, history: options.History, progress: options.Progress, start: time.Now()}
+		faultExecutor := &executor{cluster: c, client: lieClient, history: options.History, progress: options.Progress, start: time.Now()}
 		supervisor.Go(func() { abortRun(c.superviseReplicas(ctx, result)) })
 		schedule.Go(func() {
 			err := faultExecutor.runSchedule(ctx, faults)
