@@ -109,7 +109,7 @@ Load from other programs counted too: beside compilers with a nice value of 19, 
 | Half of a commit's duration | It replaces the rule for blocks of 1 MiB, and makes fewer blocks on a slow disk. |
 | Eight times a commit's duration | It replaces the two factors of the overhead. The time of niced processes also counts as idle now. |
 
-These runs alternated on 8 cores that other work also used, so only large differences count. Cells are the p50 in ms, and the replicas' cores. The first four columns have six ledgers, and the others ten.
+The final rule was not timed by itself on 32 cores or on a cluster. These runs alternated on 8 cores that other work also used, so only large differences count. Cells are the p50 in ms, and the replicas' cores. The first four columns have six ledgers, and the others ten.
 
 | Rule | Idle chain, ms per hop | 100/s | 1,000/s | 4,000/s | 8,000/s | 19,000/s offered |
 |---|---|---|---|---|---|---|
