@@ -67,7 +67,15 @@ func (c *checker) checkRegistrations(saved *call, isFirstSubmission bool) {
 	}
 	// These clients keep no proof that could stand for an issuer.
 	if saved.Interface == viaSDK && !required.IsEmpty() {
-		c.require(required.Subtract(c.retired).IsSubsetOf(saved.RegisteredBy), ruleRegistration, saved,
+		missing := required.Subtract(c.retired).Subtract(saved.RegisteredBy)
+		c.require(missing.IsEmpty() || saved.isPartialSeparation(missing), ruleRegistration, saved,
 			"order %v is SAVED with the certificates of %v, expected %v", saved.OrderID, saved.RegisteredBy, required)
 	}
+}
+
+// isPartialSeparation reports whether c is a fast split by issuer at a retired ledger that
+// another issuer than those of missing has registered, and lists none of their outputs.
+func (c *call) isPartialSeparation(missing label.Set) bool {
+	isMissing := func(view message.ReceiptView) bool { return view.State.Backing.Issuers().IsSubsetOf(missing) }
+	return c.Change == changeSeparation && c.IsFastMode && c.IsDestinationRetired && !c.RegisteredBy.IsEmpty() && !slices.ContainsFunc(c.Views, isMissing)
 }

@@ -75,3 +75,26 @@ func TestRetirementRulesCatchAnAlteredRecord(t *testing.T) {
 		requireViolation(t, listRetirementViolations(alteration.alterRecord), alteration.rule, alteration.text)
 	}
 }
+
+func TestOnlyASeparationAtARetiredLedgerMayLackARegistration(t *testing.T) {
+	merged := receipt.State{Backing: receipt.Backing{{Issuer: 1, Quantity: 5}, {Issuer: 2, Quantity: 5}}}
+	for name, alterCall := range map[string]func(*call){
+		"":                    func(*call) {},
+		"another order":       func(saved *call) { saved.Change = changeSplit },
+		"a default order":     func(saved *call) { saved.IsFastMode = false },
+		"no retirement":       func(saved *call) { saved.IsDestinationRetired = false },
+		"no registration":     func(saved *call) { saved.RegisteredBy, saved.Views = label.Set{}, nil },
+		"unregistered output": func(saved *call) { saved.Views[0].State.Backing = merged.Backing[1:] },
+	} {
+		saved := call{
+			Kind: callSubmit, Status: client.Saved, Inputs: []receipt.State{merged}, Change: changeSeparation, IsFastMode: true, IsDestinationRetired: true,
+			RegisteredBy: label.NewSet(1), Views: []message.ReceiptView{{State: receipt.State{Backing: merged.Backing[:1]}}},
+		}
+		alterCall(&saved)
+		c := checker{retired: label.NewSet(0)}
+		c.checkRegistrations(&saved, false)
+		if (len(c.violations) == 0) != (name == "") {
+			t.Errorf("alteration %q gives the violations %v", name, c.violations)
+		}
+	}
+}
