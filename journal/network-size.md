@@ -38,10 +38,24 @@ The three runs of 80 ledgers got 5.2, 4.1 and 5.4 cores, and saved 398, 718 and 
 - **Equal indexes** are already connected by gossip, so a retransmission needs no handshake. Two followers start at once, because the peer needs two to replace its leader.
 - **The common timeout** is twice the time that a quarter of eight peers exceed. Karn's rule was the wrong guess: once every channel retransmits, no sample is left.
   The time since the last attempt is a lower bound whichever attempt succeeded, and a silent leader does not inflate it.
+  Three slow ledgers can inflate it for all channels, which is a [known issue](../docs/known-issues.md). Requiring more of them delays the estimate under overload, and was not tried.
 - **The budget** of 24 a second bounds the time before that estimate has risen. It costs speed in one case: followers that replace a silent leader on 255 channels need 9 s for the last one.
   Networks of up to 49 ledgers fit into its burst.
 
 The followers did not know the leader's hold time either, because it followed each replica's own sends. It now follows the ledger's batches.
+
+### What one machine carries now
+
+The same runs on 32 cores, one each, with all changes of this page and the later pacing rule:
+
+| Ledgers; offered per second | Saved per second | p50; p99, s | Retransmissions | Descriptors at the start, and at the end | View changes |
+|---|---|---|---|---|---|
+| 200; 10,000 | 3,200 | 2.5; 38 | 2,000 | 237,000; 246,000 | 27 |
+| 256; 2,000, before the fix | 693 | 4.1; 12 | 38,700 | 417,000; 526,000 | 0 |
+| 256; 2,000 | 972 | 2.2; 7.3 | 5,000 | 450,000; 452,000 | 7 |
+
+The retransmissions no longer sustain themselves, but **one machine still carries neither load**. Both runs were interrupted 15 s after their schedule, the second with 37 operations failed or unfinished.
+Ten cores were idle or waiting for the disk, at over 4,000 syncs a second, so the disk is the likely limit. We did not measure that, nor why the views changed.
 
 ## Gossip
 
@@ -103,7 +117,7 @@ Not built:
 
 - **The same wait for held batches.** The receiver cannot tell them from urgent ones without a new field, and the retransmission timeout has no room for a third wait.
 - **Closing idle connections.** The next load would start with 80,000 handshakes, and an idle connection costs only its memory.
-- **Avoiding simultaneous dials.** When a whole network starts at once, about half of the pairs get two connections. 256 ledgers still start in 20 s on 32 cores, and then use 0.87 cores and 28 GiB.
+- **Avoiding simultaneous dials.** When a whole network starts at once, about half of the pairs get two connections. 256 ledgers still start in 20 to 32 s on 32 cores, and then use 0.87 cores and 28 GiB.
 
 ## 200 ledgers at 100,000/s
 
@@ -135,6 +149,8 @@ A fixed floor would also have slowed dedicated and idle machines. 90 ledgers on 
 |---|---|---|
 | Honest replicas | 964; 1,464; 977 | 1,091; 481; 921 |
 | A lying replica in each ledger | 1,287; 1,230; 842 | 1,273; 307; 1,196 |
+
+With 40 ledgers on 8 cores it took 1,622 and 794 ms, against 1,264 and 1,902. With lying replicas it took 3,412, 1,693 and 802 ms, against 1,551 and 1,146.
 
 With 10 ledgers at 3,000/s, the worst second's p99 was 935, 1,016 and 1,024 ms for a killed, paused and cut-off leader, against 745, 778 and 1,491 at `cc5b5a37`. That is one run each, on
 cores so busy that the p99 before the fault was 620 to 780 ms, and with a new pacing rule in between.
