@@ -35,7 +35,8 @@ type output struct {
 
 // networkFacts is what the checker knows besides the calls.
 type networkFacts struct {
-	dishonest label.Set
+	ledgerCount int
+	dishonest   label.Set
 	// destroyed has the ledgers that the last phase retires without a drain. Only they can undo a fast order.
 	destroyed       label.Set
 	initialPolicy   message.Policy

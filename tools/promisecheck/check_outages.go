@@ -7,6 +7,9 @@ import (
 	"github.com/tevora-clearing/tessera/message"
 )
 
+// searchedLedgerCount is how many ledgers the documentation says that a search asks at least.
+const searchedLedgerCount = 10
+
 // checkOutage checks a call during which some ledgers were known to be stopped.
 func (c *checker) checkOutage(recorded *call) {
 	hasLiveView := slices.ContainsFunc(recorded.Views, func(view message.ReceiptView) bool { return view.Status.IsLive() })
@@ -22,8 +25,12 @@ func (c *checker) checkOutage(recorded *call) {
 		return
 	}
 	if !recorded.Stopped.IsEmpty() && (recorded.Kind == callFind || recorded.Kind == callHoldings) {
-		c.require(recorded.Stopped.IsSubsetOf(recorded.Unavailable), ruleUnverified, recorded,
-			"unavailable ledgers are %v, expected at least %v", recorded.Unavailable, recorded.Stopped)
+		unaskedCount := 0
+		if recorded.Kind == callFind {
+			unaskedCount = max(c.ledgerCount-searchedLedgerCount, 0)
+		}
+		c.require(recorded.Stopped.Subtract(recorded.Unavailable).Len() <= unaskedCount, ruleUnverified, recorded,
+			"unavailable ledgers are %v, expected all but %d of %v", recorded.Unavailable, unaskedCount, recorded.Stopped)
 	}
 	if recorded.Kind == callFind {
 		c.checkControllerMark(recorded, &recorded.Views[0])

@@ -189,7 +189,7 @@ func runCheck(ctx context.Context, parentDirectory string, o options) (report, e
 	facts := networkFacts{
 		dishonest: label.NewSet(dishonest...), destroyed: label.NewRangeSet(o.destroyedLedgerCount), keepsAllHistory: o.keepsAllHistory(),
 		initialPolicy: message.Policy{RequireConfirmed: o.network.Policies.RequireConfirmed, ManualEndorsement: o.network.Policies.ManualEndorsement},
-		authority:     cluster.Manifest.AuthorityKey, maxClockLag: blockTimeTolerance,
+		authority:     cluster.Manifest.AuthorityKey, maxClockLag: blockTimeTolerance, ledgerCount: o.network.LedgerCount,
 	}
 	for _, fault := range faults {
 		facts.maxClockLag = max(facts.maxClockLag, blockTimeTolerance-fault.Offset.Duration)

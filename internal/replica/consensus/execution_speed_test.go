@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 // runWithExecutionTimes commits one large block per interval, whose execution takes getTime at each node.
@@ -73,4 +75,20 @@ func TestSlowExecutionReplacesLeader(t *testing.T) {
 			t.Errorf("%s: the view is %d at height %d, expected view %d and a block per interval", test.name, core.View(), core.CommittedHeight(), test.expectedView)
 		}
 	}
+}
+
+func TestEquallySlowLeadersAreEventuallyKept(t *testing.T) {
+	knownbug.ExpectFailure(t, "the view is [5-9] after", func(t *testing.T) {
+		const duration = 70 * time.Second
+		c := newClusterWithOptions(t, Options{LargeBlockBytes: 1})
+		c.runWithExecutionTimes(duration, 40*time.Millisecond, func(n *node) time.Duration {
+			if n.core.IsLeader() {
+				return 20 * time.Millisecond
+			}
+			return 10 * time.Millisecond
+		})
+		if view := c.nodes[3].core.View(); view > proof.ReplicaCount {
+			t.Errorf("the view is %d after %v, expected at most one turn of each replica", view, duration)
+		}
+	})
 }
