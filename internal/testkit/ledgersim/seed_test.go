@@ -90,3 +90,10 @@ func TestSeedReplaysExactly(t *testing.T) {
 		}
 	}
 }
+
+// The signers omit one issuer from a merge's declaration, and its dishonest destination has another issuer register it.
+func TestSeedWithAFalselyDeclaredMerge(t *testing.T) {
+	if _, err := RunSeed(257400931, nil); err != nil {
+		t.Fatal(err)
+	}
+}

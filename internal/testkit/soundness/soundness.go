@@ -77,9 +77,26 @@ func (c *Checker) RecordSignedOrder(orderID receipt.OrderID, order *receipt.Orde
 		}
 		for index := range outputs {
 			c.recordState(&outputs[index], outputs[index].Backing.Issuers().Subtract(forgedIssuers))
+			if item.Type == receipt.Merge {
+				c.recordDeclaredOutput(item, outputs[index], forgedIssuers)
+			}
 		}
 		states = states[len(item.Inputs):]
 	}
+}
+
+// recordDeclaredOutput takes the true output of a merge whose signers may have declared another backing. A dishonest
+// destination can have an issuer register that, and the issuer's own share is genuine if it is the true one.
+func (c *Checker) recordDeclaredOutput(merge *receipt.Item, output receipt.State, forgedIssuers label.Set) {
+	var genuineIssuers label.Set
+	declared := output
+	for _, share := range output.Backing {
+		if backing, _, err := merge.DecodeMergedBacking(nil, share.Issuer); err == nil && slices.Contains(backing, share) {
+			declared.Backing = backing
+			genuineIssuers.Add(share.Issuer)
+		}
+	}
+	c.recordState(&declared, genuineIssuers.Subtract(forgedIssuers).Union(c.genuineIssuers[declared.Digest()]))
 }
 
 func (c *Checker) recordState(state *receipt.State, genuineIssuers label.Set) {
