@@ -110,6 +110,42 @@ func TestOrderFileRejectsAnAbbreviatedMerge(t *testing.T) {
 	}
 }
 
+// A dishonest destination could settle such a swap, and it would be SAVED without the omitted issuer.
+func TestSwapWhoseHeaderOmitsAnIssuerIsRejected(t *testing.T) {
+	network := startFakeNetwork(t)
+	manifest, states := network.client.Manifest(), make([]receipt.State, 2)
+	for index := range states {
+		ledger, owner := label.LedgerID(index), identity.GetPublicKey(identity.GenerateKey())
+		states[index] = receipt.State{ID: receipt.ID{1, byte(index)}, Kind: "copper/A", Backing: receipt.Backing{{Issuer: ledger, Quantity: 5}}, Owner: owner, Controller: ledger}
+	}
+	for _, counted := range [][]receipt.State{states, {states[0], states[0]}} {
+		order := receipt.Order{
+			Header: receipt.OrderHeader{Destination: thirdLedger, Deadline: 1},
+			Items:  []receipt.Item{receipt.NewTransfer(&states[0], states[1].Owner), receipt.NewTransfer(&states[1], states[0].Owner)},
+		}
+		order.SetIssuers(counted)
+		isValid := order.Header.Issuers.Len() == len(states)
+		file := orderFile{Format: orderFileFormat, Network: manifest.Network, Order: order.AppendTo(nil), InputStates: states, Signatures: []message.OwnerSignature{}}
+		if _, err := ParseOrderFile(manifest, encodeQuery(file)); (err == nil) != isValid {
+			t.Errorf("the file with the issuers %v gives the error %v", order.Header.Issuers, err)
+		}
+
+		request := NewRequest(manifest.Network, message.Request{Kind: message.RequestOrder, Order: order})
+		request.InputStates = states
+		outputs, err := receipt.ApplyOrder(request.ID, &order, states)
+		requireNoError(t, err)
+		var views []message.ReceiptView
+		for _, output := range outputs {
+			view := message.ReceiptView{Status: message.StatusActive, State: output, Label: label.New(thirdLedger)}
+			view.Label.AddLedgers(output.Backing.Issuers())
+			views = append(views, view)
+		}
+		if err := network.client.newOperation(t.Context(), request, nil).checkOutputs(views); (err == nil) != isValid {
+			t.Errorf("the settlement with the issuers %v gives the error %v", order.Header.Issuers, err)
+		}
+	}
+}
+
 func FuzzVerifyProof(f *testing.F) {
 	manifest, content := loadFixture(f, "proof-v1.json")
 	expected, err := VerifyProof(manifest, content)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -76,12 +77,20 @@ func (c *Client) newOperation(ctx context.Context, request *Request, done func(O
 	}
 	op.CancelsOnOutage = getSkippedLedgers(ctx) != nil
 	if request.InputStates != nil {
-		op.outputsError = op.encodeOutputs(&request.Order, request.InputStates)
+		op.outputsError = cmp.Or(op.encodeOutputs(&request.Order, request.InputStates), checkHeaderIssuers(header, request.InputStates))
 	} else {
 		order, _ := receipt.ParseOrder(request.Order.AppendTo(nil)) // The caller may reuse the request, which is valid.
 		op.items = order.Items
 	}
 	return op
+}
+
+// checkHeaderIssuers takes the states of all the inputs. SAVED waits only for the issuers that header names.
+func checkHeaderIssuers(header *receipt.OrderHeader, states []receipt.State) error {
+	if header.NamesIssuers() && !header.HasIssuersOf(states) {
+		return fmt.Errorf("the header's issuers %v, or their input counts, are not those of the inputs", header.Issuers)
+	}
+	return nil
 }
 
 func (op *operation) encodeOutputs(order *receipt.Order, states []receipt.State) (err error) {

@@ -147,7 +147,7 @@ func (r *Request) checkFileContent(network receipt.NetworkID) error {
 		if _, err := receipt.ApplyOrder(r.ID, &r.Order, r.InputStates); err != nil {
 			return err
 		}
-		return r.checkRecipients()
+		return cmp.Or(checkHeaderIssuers(&r.Order.Header, r.InputStates), r.checkRecipients())
 	case r.Kind != message.RequestRedeem:
 		return fmt.Errorf("request kind is %v, expected Order or Redeem", r.Kind)
 	case r.operatorKey == nil:
