@@ -4,10 +4,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
-	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 )
 
 // startSourceNetwork returns a receipt of alice that ledger 0 has issued and ledger 1 holds. Its ledgers accept fast orders.
@@ -61,8 +59,9 @@ func TestUndoneFastOrderIsRefused(t *testing.T) {
 	user.runForOutcome(3, "order", "status", sale.OrderID.String(), "--fast")
 }
 
-// retireDuringSplitByIssuer retires the controller after only one of two issuers has registered the split. It returns the result of 'order status'.
-func retireDuringSplitByIssuer(t *testing.T) commandResult {
+// The controller is retired after only one of two issuers has registered the split.
+func TestSplitByIssuerDuringARetirementIsSaved(t *testing.T) {
+	t.Parallel()
 	user, cluster, id := startSourceNetwork(t)
 	merge := user.runForOutcome(0, "merge", id, user.issueCopper("2", "alice"), "--to-ledger", "1")
 	_, err := cluster.InjectFault(t.Context(), chaos.Fault{Kind: chaos.Partition, Target: "1", Peers: "2"})
@@ -73,19 +72,5 @@ func retireDuringSplitByIssuer(t *testing.T) commandResult {
 	if holdings := user.runCommand("holdings", "--owner", "alice"); strings.Count(holdings, "ACTIVE") != 2 {
 		t.Errorf("holdings are %q, expected one receipt of each issuer", holdings)
 	}
-	return user.tryCommand("order", "status", split.OrderID.String())
-}
-
-func TestSplitByIssuerDuringARetirementAccusesNoLedger(t *testing.T) {
-	t.Parallel()
-	requireContains(t, retireDuringSplitByIssuer(t).stderr, client.ErrLedgerRetired.Error())
-}
-
-func TestSplitByIssuerDuringARetirementHasAnOutcome(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "exit code is 1, expected an outcome", func(t *testing.T) {
-		if result := retireDuringSplitByIssuer(t); result.exitCode != 0 && result.exitCode != 3 {
-			t.Errorf("exit code is %d, expected an outcome: %s", result.exitCode, result.stderr)
-		}
-	})
+	user.runForOutcome(0, "order", "status", split.OrderID.String())
 }
