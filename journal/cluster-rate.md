@@ -134,3 +134,4 @@ At `729419fc`, 20,000 new honest seeds from 1,000,000 and 20,000 new dishonest o
 ## After the work on cost
 
 The question is the second one again: what rate does the cheaper replica reach, does it hold 300,000/s for 10 minutes, and what limits the busiest leader? The faults and the four sites are repeated with it.
+So are the three distant sites, which have not been measured with rules version 4.
