@@ -11,7 +11,7 @@ It found one wrong answer, which is older than those changes, and no lost data o
 | After one retransmission, a leader sent only to the peer's replica with its own index. A lying follower there forwarded only retransmissions, which renewed that route. With one dead replica at the sender, every message waited for the 1 s timeout, without end. | Retransmission to the own index | Fixed: a leader keeps its direct route too. `TestFollowerCannotCaptureTheRouteOfALeader` |
 | Three slow or dishonest ledgers of 16 raised the retransmission timeout of an honest channel from 1.3 s to 3 s, and four to 6 s. | The common timeout | Known issue. A median would need five, but would react later to an overload. |
 | A lying leader that slows its deliveries by an eighth of a second per second keeps them 9 s late, and reached 13 s. | Earlier; `cc5b5a37` reached 15 s | Known issue |
-| If leading halves a replica's speed, the view changes at 4, 12, 20, 34, 48 and 62 s, and so on. The earlier monitor learned a tolerance. The new test of that case ends at 10 s. | The monitor of execution times | Known issue |
+| If leading halves a replica's speed, the view changes at 4, 12, 20, 34, 48 and 62 s, and so on. The earlier monitor learned a tolerance. The new test of that case ends at 10 s. | The monitor of execution times | Fixed by its author: followers learn the cost of leading |
 
 The checks had these faults:
 

@@ -73,5 +73,10 @@ We did not establish which of these kept the second follower from agreeing.
 All replicas execute the same blocks, so they now compare their execute stages directly, through one counter in the status. The followers judge the same broadcast, so their suspicions coincide without
 a longer lifetime. A leader can understate its time, and is then only bound by the monitors of rounds and of progress, as before the first rule.
 
+The first version relied on the backoff alone. An independent check showed that it changes the leader every 14 s for good if leading itself halves the speed, so followers now learn that ratio in one rotation.
+
+On a cluster, the rule was not enough where the host took half of the leader's machine: one leader stayed for 19 s at 5 blocks a second. Its execute stage was mostly waiting for blocks, which suggests that its
+link, whose tunnel needs the same cores, was the limit. With one replica cut off and another slow too, only one follower could have judged it.
+
 Not built: letting the leader decide and hand over, which needs its own backoff, and one detector for all kinds of slowness. Silence, slow rounds, late proposals and a slowly served backlog have
 different evidence, and each has a fault test that the others miss.

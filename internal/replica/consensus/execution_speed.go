@@ -1,6 +1,10 @@
 package consensus
 
-import "time"
+import (
+	"math"
+	"slices"
+	"time"
+)
 
 // A leader on a slower machine limits the ledger's rate, although its rounds stay within twice a follower's own time.
 // All replicas execute the same blocks, so a follower compares the time of its execute stage with the one that the leader
@@ -25,6 +29,13 @@ type executionSample struct {
 // GetExecutionTime returns the total time in which the execute stage has had a task.
 func (c *Core) GetExecutionTime() time.Duration { return c.timers.executionTime }
 
+// estimateLeadingRatio returns how much leading itself slows execution. It exceeds 1 only if each peer was slow as the leader.
+func (c *Core) estimateLeadingRatio() float64 {
+	ratios := c.monitor.slowLeaderRatios
+	ratios[c.index] = math.Inf(1)
+	return max(slices.Min(ratios[:]), 1)
+}
+
 // compareExecutionTime evaluates the Status.ExecutionTime of the leader. Its followers get the same
 // broadcasts, so their suspicions coincide.
 func (c *Core) compareExecutionTime(leaderTime time.Duration) {
@@ -35,11 +46,17 @@ func (c *Core) compareExecutionTime(leaderTime time.Duration) {
 	}
 	sample := executionSample{c.state.View, now, leaderTime, c.timers.executionTime, now}
 	leaderCost, ownCost := float64(leaderTime-last.leaderTime), float64(sample.ownTime-last.ownTime)
-	if last.view == sample.view && leaderCost >= max(slowExecutionRatio*ownCost, minExecutionShare*float64(interval)) {
+	ratio, leaderRatio := leaderCost/max(ownCost, 1), &c.monitor.slowLeaderRatios[c.Leader()]
+	switch {
+	case last.view != sample.view || leaderCost < minExecutionShare*float64(interval):
+	case ratio >= slowExecutionRatio*c.estimateLeadingRatio():
 		sample.fastAt = last.fastAt
+	case ratio < slowExecutionRatio:
+		*leaderRatio = 0
 	}
 	c.monitor.execution = sample
 	if now-sample.fastAt >= slowExecutionPeriod<<c.monitor.backoffCount {
+		*leaderRatio = ratio
 		c.suspectLeader(&c.counters.SlowLeaderSuspicions)
 	}
 }

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
-	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
-	"github.com/tevora-clearing/tessera/proof"
 )
 
 // runWithExecutionTimes commits one large block per interval, whose execution takes getTime at each node.
@@ -67,7 +65,7 @@ func TestSlowExecutionReplacesLeader(t *testing.T) {
 		{"a slow leader that is mostly idle is kept", time.Minute, 100 * time.Millisecond, isFirst, 0},
 		{"one fast follower replaces nobody", time.Minute, 40 * time.Millisecond, func(n *node) bool { return n.index < 3 }, 0},
 		{"equal machines keep their leader", time.Minute, 40 * time.Millisecond, func(*node) bool { return true }, 0},
-		{"leading itself halves the speed", 10 * time.Second, 40 * time.Millisecond, func(n *node) bool { return n.core.IsLeader() }, 1},
+		{"if leading halves the speed, each replica has one turn", 2 * time.Minute, 40 * time.Millisecond, func(n *node) bool { return n.core.IsLeader() }, 4},
 	} {
 		c := newClusterWithOptions(t, Options{LargeBlockBytes: 1})
 		c.runWithExecutionTimes(test.duration, test.interval, slowIf(test.isSlow))
@@ -75,20 +73,4 @@ func TestSlowExecutionReplacesLeader(t *testing.T) {
 			t.Errorf("%s: the view is %d at height %d, expected view %d and a block per interval", test.name, core.View(), core.CommittedHeight(), test.expectedView)
 		}
 	}
-}
-
-func TestEquallySlowLeadersAreEventuallyKept(t *testing.T) {
-	knownbug.ExpectFailure(t, "the view is [5-9] after", func(t *testing.T) {
-		const duration = 70 * time.Second
-		c := newClusterWithOptions(t, Options{LargeBlockBytes: 1})
-		c.runWithExecutionTimes(duration, 40*time.Millisecond, func(n *node) time.Duration {
-			if n.core.IsLeader() {
-				return 20 * time.Millisecond
-			}
-			return 10 * time.Millisecond
-		})
-		if view := c.nodes[3].core.View(); view > proof.ReplicaCount {
-			t.Errorf("the view is %d after %v, expected at most one turn of each replica", view, duration)
-		}
-	})
 }

@@ -59,6 +59,8 @@ type leaderMonitor struct {
 	roundTrip time.Duration
 	proposals proposalDelays
 	execution executionSample
+	// slowLeaderRatios has the ratio of execution times at which this replica has suspected each one, or 0.
+	slowLeaderRatios [proof.ReplicaCount]float64
 
 	// slowTime rises with each slow round, and falls twice as fast with each other one.
 	slowTime time.Duration
