@@ -102,14 +102,14 @@ replica 0 was down during the transfer, and a copy of its directory was adopted 
 
 The replacement checked three or four refusals instead of one, but took the voters from the replicas' own logs. With a planted bug that freezes the mark of replica 0,
 the old test failed and the replacement passed (run). The reviewer added that every signer of the transfer's certificate must refuse. That implies the quorum, and fails with the bug (run).
-[A fifth reviewer](b113-changed-tests.md) added a case with fixed signers.
+[A fifth reviewer](bugs/b113-changed-tests.md) added a case with fixed signers.
 
 **The simulator's `StartDuplicate`: as strict.** It now copies `mayHaveDamagedFile` with the disk. Without the change, seed 212 of `TestCheckpointSeeds` fails when
 the duplicate of replica 1/0 rejects the file that the simulator had damaged 0.6 s earlier (run). That is the required behavior. The flag excuses only `ErrDamagedFile`,
 and only on a disk with injected damage. The seed, the schedule and the other checks are the same.
 
 `TestBackupOfAReplicaThatPrunes` failed once without a snapshot in its log. The checkpoint interval now follows the state's size, so its four segments need not
-make one due. It now keeps issuing 1,000 receipts at a time while it waits for the pruning. The assertions are the same. [A fifth reviewer](b113-changed-tests.md) accepted it.
+make one due. It now keeps issuing 1,000 receipts at a time while it waits for the pruning. The assertions are the same. [A fifth reviewer](bugs/b113-changed-tests.md) accepted it.
 
 ## Changes with rules version 3
 

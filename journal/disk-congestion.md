@@ -107,5 +107,5 @@ the mean delay of the last eight syncs exceeded 4 ms. It also halved the SDK's l
 The guess was wrong, and both changes are only in `experiments/longer-disk-pause`. The trial wrote less in two of its worst periods, but its syncs still took 5 to 7 ms, so background writes are not most of the queue. The linger is not what
 makes the transit to the source long either: that is the leader, which leaves small frames unread until its next block. In four of the six runs the worst period was within 10 s of the issuance of the 20 million receipts.
 
-Each vote waits for two syncs in sequence, the log's and then [the mark's](b088-erased-last-sync.md), and a sale passes four blocks. They cannot run at once: a mark that is ahead of the log
+Each vote waits for two syncs in sequence, the log's and then [the mark's](bugs/b088-erased-last-sync.md), and a sale passes four blocks. They cannot run at once: a mark that is ahead of the log
 after a power loss would look like an old disk on all four replicas. What is left is to make fewer syncs, and to let the next block proceed during them.

@@ -45,7 +45,7 @@ The cost is that a dishonest ledger can add a record of 40 bytes with each trans
 | An unreported receipt from before rules version 3 is not reclaimed | Old data. Its issuer has only a hash. | `TestRetirementReclaimsAReceiptThatItsLedgerNeverReported` |
 | An old backup lacks other ledgers' key changes | Old data. The backup never had them. | None |
 | A first backup misses a deleted `HEADS` | Open. It needs a deleted file, and the format does not say that one existed. | `TestFirstBackupNoticesDeletedHeads` |
-| Reverted images, `--new-ledger`, `adopt` with too low a height | Inherent ([argument](b086-reverted-and-adopted-directories.md)) | `TestRevertedMachineImagesDoNotSign`, `TestFourRecreatedReplicasStartNoSecondChain`, `TestAdoptionOfOldCopiesUndoesNoIssuance` |
+| Reverted images, `--new-ledger`, `adopt` with too low a height | Inherent ([argument](bugs/b086-reverted-and-adopted-directories.md)) | `TestRevertedMachineImagesDoNotSign`, `TestFourRecreatedReplicasStartNoSecondChain`, `TestAdoptionOfOldCopiesUndoesNoIssuance` |
 | Adoption of one surviving directory | Open. It needs three lost disks, and version 4 adds no evidence about a lock. | `TestAdoptionCountsOnlyTheReplicasOwnLock` |
 | All snapshots lost, with a pruned archive | Inherent, and not the default | `TestPrunedLedgerRecoversFromLostSnapshots` |
 | The same with an archive that `9fe2ba7` compacted | Old data | None |
@@ -54,25 +54,25 @@ The cost is that a dishonest ledger can add a record of 40 bytes with each trans
 | `order status` warns if it cannot get the proof | Fixed for a source that is down or retired: the destination's archive has the `Export`. | `TestRestartedGatewayWhileOneLedgerIsDown/proof_for_another_profile` |
 | The same with a read-only profile or pruned archives | No loss under version 4. The proof was the holder's claim in a retirement, which now reads none. `PENDING` would be false and permanent, so it still warns. | None |
 | A retired ledger that is cut off reports `SAVED` | Inherent. Nothing that it or its client receives differs. | None |
-| A late mark: silence, a forged arrival, a fork at disjoint heights | Inherent ([arguments](b093-late-marks.md)) | `TestDetectionLimits`, `TestForgedArrivalHidesNoVersionGap`, `TestForkAtDisjointHeightsIsFound` |
+| A late mark: silence, a forged arrival, a fork at disjoint heights | Inherent ([arguments](bugs/b093-late-marks.md)) | `TestDetectionLimits`, `TestForgedArrivalHidesNoVersionGap`, `TestForkAtDisjointHeightsIsFound` |
 | A late mark: floods, compacted heights, a statement over 4 MiB | Open. Version 4 does not change detection, and no issuer confirms a copy meanwhile. | `TestDecoyConflictsDelayNoMark`, `TestCompactedDeliveryStillProvesAFork`, `TestOversizedInvalidStatementGetsItsAuthorAccused` |
-| An omitted colluder | Inherent ([argument](b098-dishonest-destination.md)) | `TestDetectionLimits/omitted_colluder` |
-| An issuer that sells twice and claims pruning | Inherent ([argument](b090-challenge-excuses.md)) | `TestFalseExcuseClosesNoChallenge` |
+| An omitted colluder | Inherent ([argument](bugs/b098-dishonest-destination.md)) | `TestDetectionLimits/omitted_colluder` |
+| An issuer that sells twice and claims pruning | Inherent ([argument](bugs/b090-challenge-excuses.md)) | `TestFalseExcuseClosesNoChallenge` |
 | A colluder's forgery hides the witness | Open. It needs two dishonest ledgers, one of them the issuer. | `TestExportedDecoyHidesNoLaterHolder` |
 | An old order that was settled and returned, or has false issuers | Old data. Its header names no issuers. | `TestLookupByIDOfAnEarlierReleasesOrderDoesNotTrustTheIssuersOfTheDestination` |
 | A later query about a `SAVED` order | Fixed with the proof in the profile, also for a fast order and a destination that is down. Inherent without it: `SAVED` needs certificates that nobody else has. | `TestStoredProofReplacesADestinationThatIsDown` |
 | A forgery's redemption or reclaim in a history | Fixed. Both events now name their metal. | `TestHistorySeparatesTheRedemptionAndTheReclaimOfAForgeryWithTheSameIssuer` |
 | A forgery's `exported` event | Fixed unless the ledger held both at once | `TestHistorySeparatesExportsToOneLedgerWithoutOrderIDs`; open: `TestHistorySeparatesOverlappingExportsWithoutOrderIDs` |
 | A forgery's disputes, endorsements and merges | Open. With an honest issuer, no default ledger saves such a forgery. A variant in each `Endorsed` would cost bytes on every transfer. | `TestHistoryOmitsTheDisputeOfAForgeryWithTheSameIssuer`, `TestHistoryOmitsAMergeOfSeveralForgeries` |
-| An `UNVERIFIED` false record | Inherent ([argument](b095-unverified-search.md)) | `TestSearchRejectsAStaleCopyFromALedgerThatIsDown` |
-| A dispute after 12 s of lost answers | Inherent ([argument](b091-challenge-of-stopped-ledger.md)) | `TestLostAnswersCauseNoDispute` |
+| An `UNVERIFIED` false record | Inherent ([argument](bugs/b095-unverified-search.md)) | `TestSearchRejectsAStaleCopyFromALedgerThatIsDown` |
+| A dispute after 12 s of lost answers | Inherent ([argument](bugs/b091-challenge-of-stopped-ledger.md)) | `TestLostAnswersCauseNoDispute` |
 | `require_confirmed` stays off | Old data | `TestFirstReleaseDefaultIsUpgradedAfterAFirstBlockOfVersion2` |
 | Look-alike letters of old numbers | Old data | `TestEarlierWarrantInMixedScriptsIsNotIssuedAgain` |
 | Replaced letters; literal numbers | Inherent. The text is a valid other number, or the user has said so. | None |
 | A wrong encoding after pruning | Fixed: the issuer keeps non-ASCII numbers in its state, up to 4 KiB for equal digits and quantity. Old data for earlier issuances. | `TestMisdecodedWarrantIsNotIssuedAgainAfterPruning` |
 | Kinds of `b3ceb6e` do not merge | Old data | `TestSpellingsOfOneKindMerge` |
 | Shuffled baskets are rejected | Reduced, see below. No trade runs. | `TestSearchRestartsAfterAnEarlyWrongChoice`; open: `TestManyShuffledBasketsOfFewReceiptsAreOrdered` |
-| An unclear impossible trade | Open. [Three attempts](new-impossible-sale-disorders-baskets.md) made other files worse. | `TestImpossibleSaleInsideATrailDoesNotDisorderBaskets` |
+| An unclear impossible trade | Open. [Three attempts](bugs/new-impossible-sale-disorders-baskets.md) made other files worse. | `TestImpossibleSaleInsideATrailDoesNotDisorderBaskets` |
 | Leading zeros of a key of `9fe2ba7` | Old data | `TestSingleRequestReplaysOtherPaddingOfAnEarlierReleasesFile` |
 | Feeds omit disputes from before rules versions 2 and 3 | Old data | `TestFeedHasDisputeWithoutNotice` |
 | A dispute that ends during a read | Fixed. A listed receipt whose label names the polled exporter gets the alert. | `TestDisputeThatEndsBetweenPollAndListingIsAlerted` |

@@ -16,7 +16,7 @@ the Return; its retirement then gives the metal to the seller. Fix: the same pol
 
 **B10, `--force` (lost data).** Rules version 2 deletes the state at the seal, but the command decides when a source gets the seal (ledgers forward a retirement only to the retired ledger: detection/retirement.go).
 `--force` joins two things: skipping the drain (needed against the dishonest retired ledger) and skipping `checkExportsAreKept` (which concerns a remaining ledger).
-Fix: with `--force`, do not seal a rules-2 source whose open exports were not all copied; exit 1 with "upgrade or retire that ledger". P54 already needs every remaining ledger to cooperate. Cost: availability only. This is now [built](b010-seal-keeps-exports.md).
+Fix: with `--force`, do not seal a rules-2 source whose open exports were not all copied; exit 1 with "upgrade or retire that ledger". P54 already needs every remaining ledger to cooperate. Cost: availability only. This is now [built](bugs/b010-seal-keeps-exports.md).
 
 **B93, fork without overlapping headers.** The runs are equal only while nobody asks. The message that differs is the answer to "link header h1 to header h2": an honest ledger has one, a forked one has none.
 Fix: a challenge for the links, with a dispute on no answer as for version gaps. For pruned ledgers put a Merkle accumulator of earlier headers in the header, and keep its nodes (consistency proofs, as in Certificate Transparency).

@@ -39,6 +39,6 @@ if the first copy is never confirmed, or if it invents an arrival in its feed an
 `TestLiveCopiesAreInvestigatedWithoutABrokenPath`, `TestVersionGaps`, `TestExcuseRaisesAnAlarmOnlyWithAWitness`. Expected to fail, for the second copy: `TestFalseExcuseClosesNoChallenge`,
 `TestForgedArrivalHidesNoVersionGap`, `TestInventedArrivalInAFeedHidesNoVersionGap`.
 
-**Second failed attempt.** A [review](review-of-impossibility-arguments.md) proposed to accept an excuse only from a ledger that has declared pruning. In a trial, ledgers accepted no excuse,
+**Second failed attempt.** A [review](../review-of-impossibility-arguments.md) proposed to accept an excuse only from a ledger that has declared pruning. In a trial, ledgers accepted no excuse,
 as they then would under the default settings. `TestChallengeOfHonestLedger/slow_search` then had an honest ledger with a complete archive disputed after 12 s. By reading, a liar can cause that:
 it sends a receipt back in an `Export` whose proof other ledgers reject, and keeps a copy as the witness. No late answer would end that dispute. A lying issuer would still escape, by declaring pruning or announcing earlier rules.

@@ -11,4 +11,4 @@ An independent test then found that idle tokens' finished lists stayed for good,
 
 **Tests.** `TestListingsOfOneTokenExpireNoCursorOfAnother`, `TestFinishedOrAbandonedListingsExpireNoActiveCursor`.
 
-These tests went with the mechanism: a cursor [no longer needs a kept list](list-cursors.md).
+These tests went with the mechanism: a cursor [no longer needs a kept list](../list-cursors.md).

@@ -17,7 +17,7 @@ A sale of another issuer's metal is `PENDING` even then (B84).
 
 ## Two retired ledgers
 
-A [review](review-of-impossibility-arguments.md) suspected that two retired ledgers that are cut off together answer for each other. They did: a client that used only those two never asked a third.
+A [review](../review-of-impossibility-arguments.md) suspected that two retired ledgers that are cut off together answer for each other. They did: a client that used only those two never asked a third.
 It now connects to all ledgers at its first order, and polls them every 2 s. That order's `SAVED` waits for all, but for at most 300 ms after two have answered, as a first read does.
 Test: `TestTwoRetiredLedgersDoNotConfirmEachOther`.
 

@@ -12,7 +12,7 @@ ledger that is cut off can no longer get such a sale reported either. A `fast` o
 **Cost.** A sale's outcome waits for the hold of its `Settle` (100 to 400 ms), one commit at the issuer and a poll, also at a fast destination. With 4 ledgers at 200/s on an overloaded machine, p99 was 480 to 720 ms, against 480 to 590 ms before (4 runs each). The peak was not timed.
 While an issuer is down, a sale of its metal inside a ledger settles, but is `PENDING`.
 
-**Second fix.** A [review](review-of-impossibility-arguments.md) found three ways around that wait: a destination of an earlier release, which has no query for its channels; one
+**Second fix.** A [review](../review-of-impossibility-arguments.md) found three ways around that wait: a destination of an earlier release, which has no query for its channels; one
 old replica and one liar, which look the same; and an unconfirmed input whose earlier statements only another ledger had. The client now asks the issuer's registry for the outputs
 (`client/sale_verification.go`, and [B98](b098-dishonest-destination.md)). Requiring that answer in every case made saved sales `PENDING` during outages,
 so [a later fix](new-saved-sale-becomes-pending.md) reopened these ways for an issuer that is down or runs an earlier release. [The sources and the destination](new-parked-sale-reported-as-saved.md) now close most of them.

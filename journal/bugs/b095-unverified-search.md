@@ -17,7 +17,7 @@ one ledger could stop all searches. Whoever passes an order file on can remove i
 
 ## A false creation
 
-A [review](review-of-impossibility-arguments.md) noted that an ID is a hash of the request that created it, which names the ledger. So if an unverified record's ledger claims to have created it, `FindReceipts` now
+A [review](../review-of-impossibility-arguments.md) noted that an ID is a hash of the request that created it, which names the ledger. So if an unverified record's ledger claims to have created it, `FindReceipts` now
 asks for that request, and fails if the ID does not follow from it. That costs two archive searches per record, for at most 1.5 s per call. A liar can still claim an arrival, or that it has pruned, or not answer.
 The searches that build orders omit the check: a file's thousands of inputs would each need it, and their outcomes carry the mark.
 

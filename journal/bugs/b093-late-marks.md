@@ -22,7 +22,7 @@ A larger request limit would help, but earlier releases reject such requests. `T
 - **A fork without overlapping headers.** An honest ledger that is idle towards a peer for 512 blocks sends it no links. A liar that does so to two peers, at disjoint heights, gives them headers
   that one honest chain could have. Keeping compacted links would therefore not stop a liar. A double spend in such a fork is still evidence.
 
-A [review](review-of-impossibility-arguments.md) named a message that differs for the fork: the answer to a challenge for the links between two headers. It was not built. An honest ledger that has
+A [review](../review-of-impossibility-arguments.md) named a message that differs for the fork: the answer to a challenge for the links between two headers. It was not built. An honest ledger that has
 pruned those headers has no answer, and existing headers have no accumulator. So the challenge needs the excuse of [B90](b090-challenge-excuses.md), or an exemption for earlier rules, and a liar can claim either.
 `TestForkAtDisjointHeightsIsFound` is expected to fail.
 

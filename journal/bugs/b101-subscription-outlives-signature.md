@@ -6,7 +6,7 @@
 
 **Cause.** The expiry was checked only when the owner was added.
 
-**Fix.** The subscription ends at its first expired signature. [Connection floods](unauthenticated-connections.md) stay open: `TestFloodClosesNoHonestHandshake` is expected to fail.
+**Fix.** The subscription ends at its first expired signature. [Connection floods](../unauthenticated-connections.md) stay open: `TestFloodClosesNoHonestHandshake` is expected to fail.
 
 **Tests.** `TestSubscriptionEndsWithItsSignature`.
 

@@ -33,5 +33,5 @@ The documented replacement overwrites the key file. `TestReplacedKeysForgeNoEvid
 A keyring rejected every certificate under keys that it knew to be replaced. The three expected failures then passed. But genuine proofs from before the change stopped verifying too:
 `TestKeyEpochs` failed, and in dishonest seed 56 a client rejected an honest ledger's outcome. By reading, any ledger could also void its holders' proofs, and the evidence against it, by changing a key. It was undone.
 
-An [independent review](review-of-impossibility-arguments.md) named the missing input for a later theft: the authority closes an epoch with a Merkle root of its genuine headers. That is possible, and was not built.
+An [independent review](../review-of-impossibility-arguments.md) named the missing input for a later theft: the authority closes an epoch with a Merkle root of its genuine headers. That is possible, and was not built.
 Every proof file already issued would need a path to that root, which a ledger that has pruned its headers cannot supply. It would not stop a thief who acts before the closing.

@@ -31,7 +31,7 @@ To refute either argument, name a message that an honest party gets in only one 
 
 ## The buyer's `SAVED`
 
-A [review](review-of-impossibility-arguments.md) named such a message: the issuer's answer to the buyer. The client had believed the destination's channel positions. It had also
+A [review](../review-of-impossibility-arguments.md) named such a message: the issuer's answer to the buyer. The client had believed the destination's channel positions. It had also
 taken the seller from the destination's event, so a liar could present a sale as an order of one owner, which waits for nobody.
 
 **Fix.** The signed order decides whether it is a sale. Two replicas of each issuer must have its outputs registered. For spent outputs, the new query `issuer-settlement` finds the order's transit

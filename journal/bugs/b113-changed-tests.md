@@ -1,7 +1,7 @@
 # B113: fault tests changed without an independent check
 
 **Found by** a review of the journal. A reviewer who wrote none of the changes judged them. The verdicts come from reading, unless a run is named.
-Changes after `9fe2ba7` are in [changed-fault-tests.md](changed-fault-tests.md#changes-with-rules-version-3).
+Changes after `9fe2ba7` are in [changed-fault-tests.md](../changed-fault-tests.md#changes-with-rules-version-3).
 
 | Change | Verdict | Evidence or action |
 |---|---|---|

@@ -1,6 +1,6 @@
 # B108: a late liar and a lost disk halt a ledger (no safe fix)
 
-**Found by** the simulator; see [false records](first-start.md#false-records).
+**Found by** the simulator; see [false records](../first-start.md#false-records).
 
 **Symptom.** A replica tells one peer that it has joined, although it has not. Another replica then loses its disk. The ledger waits for `replica rebuild`.
 

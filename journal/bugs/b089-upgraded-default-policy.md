@@ -19,6 +19,6 @@ configurations and client certificates differ only in keys, IDs, ports and times
 
 - **Using that trace** was not built. It is not replicated state, and a ledger loses it with its first few MiB of blocks or a replaced disk. If followers believe the leader, one
   lying replica changes a policy. If they demand their own copy, they can reject every upgrade block.
-- **Changing both kinds,** as a [review](review-of-impossibility-arguments.md) proposed, overrides `--require-confirmed=false`, which an operator had to give explicitly to `9fe2ba7`. An upgrade must keep that.
+- **Changing both kinds,** as a [review](../review-of-impossibility-arguments.md) proposed, overrides `--require-confirmed=false`, which an operator had to give explicitly to `9fe2ba7`. An upgrade must keep that.
 
 Once the segment is gone, the two ledgers have the same inputs and need different results.

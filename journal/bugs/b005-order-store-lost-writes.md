@@ -24,7 +24,7 @@ All this ends at the first start of a later release.
 refuses the store if one has recorded it. With a log of the real release, that turned a second order into a 503. It delays a first start after such a torn write by up to 10 s.
 It covers only about a third of the offsets of a log of single trades: not a cut inside an outcome, or after a record's first chunk. It also misses an order that is pruned, or whose ledger does not answer.
 
-The [review's](review-of-impossibility-arguments.md#second-review) full check, for any own order that the store lacks, would refuse intact stores. That release stores an order without a key only after it is saved.
+The [review's](../review-of-impossibility-arguments.md#second-review) full check, for any own order that the store lacks, would refuse intact stores. That release stores an order without a key only after it is saved.
 A crash before that write leaves the same directory and ledgers as the same order with a key whose record was cut off. So every check misses the second case or refuses the first.
 
 **Tests.** `TestTruncatedLogOfFirstReleaseUnbindsNoKey` is expected to fail. `TestLogThatEndsInsideBindingOfRecordedOrderIsRefused`,

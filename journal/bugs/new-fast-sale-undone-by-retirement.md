@@ -85,7 +85,7 @@ No complete fix is possible with a bounded disk: at some size the destination mu
 
 If source and destination are both destroyed while the issuer is down, the remaining ledgers are identical whether the sale happened or not. `SAVED` would have to wait for a third ledger. That is either the issuer,
 which a `fast` order must not wait for, or a ledger outside the label, which no order may depend on. Only the holder's proof can keep such a sale. `TestRetirementKeepsAFastSaleBetweenTwoRetiredLedgers` is expected to fail.
-A [review](review-of-impossibility-arguments.md#second-review) has refuted a part of that argument. Surviving replicas are now read, but backups are not.
+A [review](../review-of-impossibility-arguments.md#second-review) has refuted a part of that argument. Surviving replicas are now read, but backups are not.
 
 **A failed attempt** for all three cases made the client ignore the sources, so that such a sale is `PENDING`. A `fast` sale then waits for an issuer that is down, which the manual excludes:
 `TestFastSaleOfAConfirmedUnendorsedReceiptNeedsNoIssuer` failed. A buyer gets that behavior with `--confirmed`, and a ledger with its default policy.
