@@ -155,8 +155,21 @@ They no longer wait for timers, but for the disk. In the five runs, 83, 83, 35, 
 
 ## The window of blocks and the partitions
 
-Commit `1ba643e3` alternated with `877c948` five times, on the same kind of machine. [performance.md](../docs/performance.md#the-commit-protocol) has each run. The median p99 was 672 ms
+Commit `1ba643e3` alternated with `877c948` five times, on the same kind of machine. The median p99 was 672 ms
 against 1,163, which **misses** the target of half, and the later one of 150 ms. No operation failed, and no view changed.
+
+| | `1ba643e3` | `877c948` |
+|---|---|---|
+| Idle chain of sales, ms per hop | 13; 14; 16; 17; 14 | 587; 576; 581; 582; 572 |
+| At 30,000/s: transfer p50, ms | 199; 182; 455; 244; 227 | 315; 385; 1,966; 455; 279 |
+| Transfer p99, ms | 672; 590; 901; 901; 606 | 745; 1,163; 4,391; 1,491; 696 |
+| Read p99, ms | 176; 123; 209; 240; 147 | 80; 158; 3,441; 623; 48 |
+| Longest schedule lag, s | 1.3; 1.3; 2.2; 2.2; 0.9 | 2.4; 3.0; 15.8; 4.8; 1.8 |
+| CPU per transfer, µs | 647; 653; 664; 660; 672 | 640; 666; 745; 683; 634 |
+| Written per transfer, KB | 10.1; 10.1; 8.8; 9.6; 9.2 | 9.4; 9.1; 8.6; 8.9; 9.7 |
+| Memory, GiB | 37.8; 37.2; 37.6; 37.0; 36.8 | 36.2; 36.7; 38.5; 37.3; 36.0 |
+| Issuance of the receipts, s | 39; 41; 60; 42; 35 | 57; 58; 62; 63; 56 |
+| Wait for the host's CPUs in the whole run, core-seconds | 16; 15; 960; 139; 8 | 48; 167; 662; 386; 9 |
 
 The ratio of 0.58 is no gain over the 0.66 of `e810723a`. The host's other load delayed three runs of `877c948` and two of this commit by more than 100 core-seconds, and so raised the median of `877c948`.
 In the other two pairs, `877c948` had its usual p99, 745 and 696 ms, and this commit had 672 and 606. **This commit is probably slower here than `e810723a`:** its three undisturbed runs had a p50 of 182 to 227 ms
@@ -271,6 +284,74 @@ A transfer took 495 µs of CPU time on all machines, tunnels included, so their 
 was 65% busy and its loop 37%, and it sent 179 MiB/s. Execution took 1.7 of its 4.4 cores, signatures 0.45 and the archive's encoder 0.43.
 
 The slowest 1% waited for a slower machine. Their largest excess was in transits to ledger 4, whose machines hold five ledgers, and one of which lost 30% of its time to the host.
+
+## One pacing rule, on a quiet host
+
+Commit `ea7d5ce5` alternated with `877c948` five times, on a 32-core machine without IFMA. [performance.md](../docs/performance.md#the-peak-on-one-machine) has each run. The median p99 was 219 ms
+against 696, which meets the target of half and **misses** that of 150 ms. No operation failed, and no view changed.
+
+**The fall from the 672 ms of `1ba643e3` is not all due to the code.** The two commits were not alternated, and the mean sync took 0.9 to 1 ms here, against 1.8 to 5.1 there. `877c948` had about the same p99 as in the two
+least delayed pairs of that series, but its tail mostly waits for timers, so it says little about the disk. These runs do not separate [the pacing rule](pacing.md#one-rule) from the other changes.
+
+Memory rose again: its median is 39.6 GiB, against 37.2 at `1ba643e3`, 33.6 at `e810723a` and 35.8 for `877c948` in this series. The cause was not isolated.
+
+### Orders
+
+This is the fourth run, which had the median p99. All 21,766 sampled orders were traced.
+
+| Phase | Orders, % | p50 | p99 | Mean | Mean of slowest 1% | Limit | Idle p50 |
+|---|---|---|---|---|---|---|---|
+| client | 100 | 3.5 | 6.9 | 3.5 | 3.5 | 0 | 0.1 |
+| source transit | 100 | 9.1 | 28 | 10 | 16 | 0.2 | 0.2 |
+| source pool | 100 | 19 | 53 | 20 | 34 | 0 | 0 |
+| source block | 100 | 11 | 24 | 11 | 13 | 0.6 | 2.1 |
+| reserve hold | 55 | 0.4 | 2 | 0.3 | 0.6 | 0 | 0 |
+| reserve transit | 55 | 22 | 56 | 13 | 41 | 0.1 | 0.1 |
+| reserve pool | 55 | 0 | 14 | 0.2 | 0.1 | 0 | 0 |
+| reserve block | 55 | 10 | 24 | 5.9 | 12 | 0.3 | 2.3 |
+| destination hold | 100 | 0.4 | 2 | 0.5 | 0.5 | 0 | 0 |
+| destination transit | 100 | 22 | 56 | 23 | 39 | 0.2 | 0.3 |
+| destination pool | 100 | 0 | 16 | 0.5 | 0.3 | 0 | 0 |
+| destination block | 100 | 11 | 25 | 11 | 14 | 0.6 | 2.3 |
+| register hold | 93 | 0.4 | 2.1 | 0.4 | 0.6 | 0 | 0.1 |
+| register transit | 93 | 18 | 54 | 18 | 44 | 0.2 | 0.1 |
+| register pool | 93 | 0 | 16 | 0.5 | 0.2 | 0 | 0 |
+| register block | 93 | 11 | 25 | 10 | 13 | 0.6 | 2 |
+| outcome | 100 | 1.3 | 8.9 | 1.8 | 2.4 | 0.2 | 0.3 |
+| **total** | 100 | **128** | **219** | **130** | **235** | **2.9** | **10** |
+
+The limit is counted as in the first section. The mean is 45 times the limit, and the idle chain 3.4 times. The mean consists of:
+
+| Part | ms | Slowest 1% | `1ba643e3` | `e810723a` | What it is |
+|---|---|---|---|---|---|
+| Transits and pools | 85 | 175 | 126 | 108 | The wait for each ledger's next block, about 22 ms, up to four times |
+| Blocks | 38 | 52 | 109 | 62 | About 11 ms each, against 2 when idle |
+| The client, the outcome and the holds | 7 | 8 | 11 | 9 | |
+
+### Machine and replicas
+
+| | Computing, % | Kernel, % | Disk wait, % | Idle, % | Stolen, % | Sending, % | Disk busy, % | Mean sync, ms | Written MiB/s | Sent MiB/s |
+|---|---|---|---|---|---|---|---|---|---|---|
+| First run | 48 | 14 | 7.1 | 31 | 0.1 | 4.6 | 86 | 0.9 | 303 | 199 |
+| Second run | 49 | 14 | 6.2 | 31 | 0.1 | 3.9 | 85 | 1 | 296 | 197 |
+| Third run | 49 | 14 | 5.8 | 31 | 0.1 | 3.8 | 85 | 1 | 303 | 199 |
+| Fourth run | 49 | 14 | 6.2 | 31 | 0.1 | 3.9 | 86 | 1 | 303 | 199 |
+| Its worst 2 s | 50 | 14 | 7.6 | 27 | 0.7 | 3.9 | 91 | 1.2 | 367 | 195 |
+| Fifth run | 49 | 14 | 6.1 | 31 | 0 | 3.8 | 86 | 1 | 310 | 201 |
+
+In the fourth run, the busiest leader computes for 51% of one thread's time, waits 19% for a core and 49% for input, and syncs for 3%. At the machine's 668 µs per transfer, 32 cores allow 48,000/s.
+
+### The slowest 1%
+
+They waited for others. Of their 105 ms above the mean, about 90 are in transits and pools, and 14 in blocks. They waited 34 to 44 ms for each of four blocks, which is close to a whole interval each time.
+The three largest excesses were 16 to 29 ms in each run, and no ledger had more than 8 ms of one. In the five runs, 32, 17, 13, 15 and 21% of them fell into the same 2 s, in which the mean sync took at most 1.5 ms.
+In three runs, those were the first 2 s of the load.
+
+### What stands in the way
+
+- **The wait for the next block** is two thirds of the mean. In the slowest 1% it is 175 ms, which alone exceeds the target. With the other phases unchanged, a p99 of 150 ms needs intervals about 40% shorter.
+  The cores are 63% busy and the disk 86%, and [fixed intervals below 40 ms](block-cost.md#rules-version-4-what-a-shorter-interval-costs) had a higher p99, so blocks have to become cheaper first.
+- **A sale still has eight syncs in sequence.** No run had a slow period of the disk, so this series does not show whether the tail still follows it as in the earlier ones.
 
 ## How the report is measured
 
