@@ -135,3 +135,19 @@ At `729419fc`, 20,000 new honest seeds from 1,000,000 and 20,000 new dishonest o
 
 The question is the second one again: what rate does the cheaper replica reach, does it hold 300,000/s for 10 minutes, and what limits the busiest leader? The faults and the four sites are repeated with it.
 So are the three distant sites, which have not been measured with rules version 4.
+
+Clusters I to K are those of [the 200 ledgers](two-hundred-ledgers.md#runs). All runs below have 40 + 6 machines.
+
+| Cluster | Commit | Offered/s | Result |
+|---|---|---|---|
+| J: no IFMA, quiet hosts | `00a69c83` | 200,000, rising by 50,000 every 10 s | p99 1,064; 778; 991; 2,048; 3,866 ms, and at most 325,000/s. At 300,000/s the busiest leader used 5.35 cores, and its execute stage was 91% busy. |
+| K: IFMA, loaded hosts | `2f7e773f` | 250,000, rising by 50,000 | p99 729; 819; 3,178; 3,571; 4,521 ms. The host took 2.6 cores from the leader from second 21, and it was replaced at second 30. The network then saved 445,000/s, with 4.7 cores at that leader. |
+| K | `2f7e773f` | 300,000 for 600 s | All 183 million transfers were saved, at a p99 of 32 s and a schedule lag of up to 110 s. |
+| K | `bf752301` | 200,000 with three leader faults; four sites; three sites | See [performance.md](../docs/performance.md#a-failed-leader). |
+@@JOURNAL@@
+
+In the long run on K, the busiest ledger needed 74,000 requests/s. In periods of 15 s, it committed up to 92,000 while three of its machines lost at most 0.5 cores, and 48,000 to 69,000 while two lost 2 cores or more.
+Its replicas then used only 3 to 4 of their remaining 5 or 6 cores. **So a machine that loses a third of its time costs more than its share.** We suspect the waits within a block: the execute stage waits for its slowest
+partition, and the tunnel for a core. That was not isolated.
+
+What stands in the way now is the busiest ledger's execute stage. It computes for about half of its busy time and waits for its workers in the rest, and the next block's execution cannot start meanwhile.

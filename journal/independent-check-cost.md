@@ -65,3 +65,8 @@ The worst second's p99 at a leader's failure, in ms, with 6 ledgers at 2,000/s o
 | Killed | 315; 770; 397 | 207; 197; 291 |
 | Paused | 1,638; 1,212; 582 | 520; 549; 483 |
 | Cut off | 1,589; 737; 745 | 647; 598; 573 |
+
+## Second reading
+
+A reviewer other than their author read the four rules that this check has loosened: the partly registered split, the ten ledgers of a search, a merge's declared output, and the repeated set-up order of a lie.
+Each now requires what the manual promises, and was accepted.

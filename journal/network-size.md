@@ -154,3 +154,5 @@ With 40 ledgers on 8 cores it took 1,622 and 794 ms, against 1,264 and 1,902. Wi
 
 With 10 ledgers at 3,000/s, the worst second's p99 was 935, 1,016 and 1,024 ms for a killed, paused and cut-off leader, against 745, 778 and 1,491 at `cc5b5a37`. That is one run each, on
 cores so busy that the p99 before the fault was 620 to 780 ms, and with a new pacing rule in between.
+
+[The cluster runs](two-hundred-ledgers.md#runs) have the result with the stretched interval.
