@@ -144,10 +144,18 @@ Clusters I to K are those of [the 200 ledgers](two-hundred-ledgers.md#runs). All
 | K: IFMA, loaded hosts | `2f7e773f` | 250,000, rising by 50,000 | p99 729; 819; 3,178; 3,571; 4,521 ms. The host took 2.6 cores from the leader from second 21, and it was replaced at second 30. The network then saved 445,000/s, with 4.7 cores at that leader. |
 | K | `2f7e773f` | 300,000 for 600 s | All 183 million transfers were saved, at a p99 of 32 s and a schedule lag of up to 110 s. |
 | K | `bf752301` | 200,000 with three leader faults; four sites; three sites | See [performance.md](../docs/performance.md#a-failed-leader). |
-@@JOURNAL@@
+| L: no IFMA, quiet hosts | `db9deb67` | 300,000 for 600 s | All 183 million were saved, at a p50 of 307 ms and a p99 of 1,540. The schedule lag reached 30 s. We started L because K was loaded, ran once, and gave it back. |
 
 In the long run on K, the busiest ledger needed 74,000 requests/s. In periods of 15 s, it committed up to 92,000 while three of its machines lost at most 0.5 cores, and 48,000 to 69,000 while two lost 2 cores or more.
 Its replicas then used only 3 to 4 of their remaining 5 or 6 cores. **So a machine that loses a third of its time costs more than its share.** We suspect the waits within a block: the execute stage waits for its slowest
 partition, and the tunnel for a core. That was not isolated.
 
-What stands in the way now is the busiest ledger's execute stage. It computes for about half of its busy time and waits for its workers in the rest, and the next block's execution cannot start meanwhile.
+On L the busiest leader's machine was full: 5.8 cores in the replica and 0.7 outside it. In 8 s of the tenth minute, partitions took 10.9 core-seconds, signatures 9.9, the archive and its index 5.2 against 3.1 in
+the first minute on J, and the merge of the partitions' writes 2.8. Only a quarter of its blocks in those seconds had a partial lock, against three quarters over the run. Twelve ledgers, not the busiest, changed their view
+after suspicions, although the hosts were quiet. We did not find out which monitor raised them. One auditor shared its machine with seven replicas and fell 156 s behind, and the other 34 s; on K, one fell at least 57 s behind.
+
+What stands in the way now:
+
+1. **The busiest ledger's execute stage.** It computes for about half of its busy time and waits for its workers in the rest, and the next block's execution cannot start meanwhile.
+2. **That leader's CPU time, without IFMA.** It encodes the whole archive and merges its index like each follower, although it has the least time for that.
+3. **The auditors** at this rate.
