@@ -70,3 +70,10 @@ The worst second's p99 at a leader's failure, in ms, with 6 ledgers at 2,000/s o
 
 A reviewer other than their author read the four rules that this check has loosened: the partly registered split, the ten ledgers of a search, a merge's declared output, and the repeated set-up order of a lie.
 Each now requires what the manual promises, and was accepted.
+
+## On the last commit
+
+These ran once each at `afc101a7`, on 32 cores.
+
+- `promisecheck -ledgers 40 -seconds 60 -seed 31 -rate 200 -peak-rate 15000 -peak-receipts 1000000 -double-spend -retention-size 32MiB` recorded 52,625 calls, and found no violation.
+- With 10 ledgers at 8,000/s, an issuer that half of the orders need was down for 60 s, so about 240,000 orders waited. The other sales had a p99 of 385 ms, and none failed.

@@ -353,6 +353,24 @@ In three runs, those were the first 2 s of the load.
   The cores are 63% busy and the disk 86%, and [fixed intervals below 40 ms](block-cost.md#rules-version-4-what-a-shorter-interval-costs) had a higher p99, so blocks have to become cheaper first.
 - **A sale still has eight syncs in sequence.** No run had a slow period of the disk, so this series does not show whether the tail still follows it as in the earlier ones.
 
+## 200 ledgers across machines
+
+This is the [run of 45 s](two-hundred-ledgers.md#runs) at `00a69c83`, which rose from 40,000 to 100,000/s. Four machines' recordings were not fetched, among them the busiest leader's, so only 15,685 of 49,835
+sampled orders were traced. Holds and transits are summed, because that commit did not separate them correctly. The later run of 5 minutes, and both long runs at 300,000/s, have no phase report.
+
+| Mean, ms | Hold, transit and pool | Block | Total, all orders | Total, slowest 1% |
+|---|---|---|---|---|
+| Client | | | 4 | 4 |
+| Source | 52 | 33 | 85 | 108 |
+| Reservation | 22 | 21 | 43 | 181 |
+| Destination | 40 | 35 | 75 | 268 |
+| Registration | 35 | 32 | 67 | 250 |
+| Outcome | | | 15 | 48 |
+| **Total** | 149 | 121 | **290** | **857** |
+
+The traced orders had a p50 of 273 ms and a p99 of 703. The limit is 21 ms, counted as for 300,000/s above, so the mean is 14 times that, and half of it is the wait for the next block.
+At 100,000/s, a machine with 25 replicas computed on 2.6 of its 8 cores, spent 2.1 in the kernel and 0.2 waiting for its disk, and lost up to 1.2 to the host. The slowest 1% mostly waited for ledger 3, which shared such machines.
+
 ## How the report is measured
 
 | Question | Choice | Rejected, and why |
