@@ -151,6 +151,7 @@ type HoldingsQuery struct {
 	Window     IDWindow `json:"window,omitzero"`
 	// AsHolder selects the receipts that are locked to Owner instead.
 	AsHolder bool `json:"as_holder,omitempty"`
+	HoldingsFilter
 	// MinHeight makes a replica with a lower committed height refuse the query.
 	MinHeight uint64 `json:"min_height,omitempty"`
 }
@@ -160,4 +161,16 @@ type HoldingsResult struct {
 	// ReceiptIDs holds concatenated 16-byte IDs.
 	ReceiptIDs  []byte `json:"receipt_ids"`
 	IsLastRange bool   `json:"is_last_range"`
+}
+
+// HoldingsFilter narrows a HoldingsQuery. A zero field selects all receipts.
+type HoldingsFilter struct {
+	Kind string `json:"kind,omitzero"`
+	// OwnedBy is for a query with AsHolder.
+	OwnedBy receipt.PublicKey `json:"owned_by,omitzero"`
+}
+
+// SelectsState reports whether f selects a state with kind and owner.
+func (f *HoldingsFilter) SelectsState(kind string, owner receipt.PublicKey) bool {
+	return (f.Kind == "" || f.Kind == kind) && (f.OwnedBy == receipt.PublicKey{} || f.OwnedBy == owner)
 }

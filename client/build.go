@@ -45,6 +45,8 @@ type Options struct {
 	// CanSign, unless nil, reports whether the caller has a key. If it lacks one that a lock or a freeze needs, the request names
 	// the owner or the holder instead. Submit then returns a certified refusal that says whose signature is missing.
 	CanSign func(receipt.PublicKey) bool
+	// IsExcluded, unless nil, reports the receipts that BuildPayments and BuildConsolidation must not select.
+	IsExcluded func(receipt.ID) bool
 }
 
 func (o *Options) computeDeadline() receipt.Timestamp {
@@ -75,10 +77,11 @@ func (c *Client) buildAuthorizedOrder(items []receipt.Item, states []receipt.Sta
 	}
 	request := c.MarkNew(NewOrder(c.Network(), order, states))
 	request.Fast, request.IsSearchUnverified = isFast, options.IsSearchUnverified
-	if _, err := receipt.ApplyOrder(request.ID, &order, states); err != nil && !isRefusedByTerms(c.Manifest(), request, err) {
+	outputs, err := receipt.ApplyOrder(request.ID, &order, states)
+	if err != nil && !isRefusedByTerms(c.Manifest(), request, err) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	if err := request.checkRecipients(); err != nil {
+	if err := cmp.Or(request.checkRecipients(), checkKinds(c.GetManifestFor(c.ctx, states...), &order, states, outputs)); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	return request, nil
@@ -104,7 +107,8 @@ func (c *Client) BuildMerge(states []receipt.State, destination label.LedgerID, 
 func (c *Client) BuildSplit(state receipt.State, quantities []uint64, options Options) (*Request, error) {
 	backings, err := state.Backing.Divide(quantities)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrInvalidRequest, err)
+		manifest := c.Manifest()
+		return nil, fmt.Errorf("%w: %w of %s", ErrInvalidRequest, err, manifest.FormatQuantity(manifest.GetDisplayKind(&state), state.Backing.Total()))
 	}
 	return c.BuildOrder([]receipt.Item{newSplit(&state, backings)}, []receipt.State{state}, state.Controller, options)
 }
@@ -132,16 +136,21 @@ func newSplit(state *receipt.State, backings []receipt.Backing) receipt.Item {
 }
 
 // BuildIssue returns the request that issues warrants at ledger, with their kinds
-// normalized. The operator signs it.
+// normalized by the client's current manifest. The operator signs it.
 func (c *Client) BuildIssue(ledger label.LedgerID, warrants []message.Warrant, options Options) *Request {
 	warrants = slices.Clone(warrants)
-	var numberError error
+	var warrantError error
+	manifest := c.Manifest()
 	for index := range warrants {
-		numberError = cmp.Or(numberError, message.CheckNewWarrantNumber(warrants[index].Number))
-		warrants[index].Kind = receipt.NormalizeKind(warrants[index].Kind)
+		warrant := &warrants[index]
+		warrant.Kind = manifest.NormalizeKind(warrant.Kind)
+		if warrantError == nil && !manifest.MayIssue(ledger, warrant.Kind) { // A later manifest may permit it.
+			manifest = c.RefreshManifest(c.ctx)
+		}
+		warrantError = cmp.Or(warrantError, message.CheckNewWarrantNumber(warrant.Number), checkIssuance(manifest, ledger, warrant.Kind))
 	}
 	request := c.buildRequest(message.Request{Kind: message.RequestIssue, Ledger: ledger, Warrants: warrants}, options)
-	request.buildError = cmp.Or(request.buildError, numberError)
+	request.buildError = cmp.Or(request.buildError, warrantError)
 	request.hasUncheckedNumbers = !options.LiteralNumbers && slices.ContainsFunc(warrants, dependsOnEncoding)
 	return request
 }

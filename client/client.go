@@ -85,6 +85,7 @@ type Client struct {
 	outcomeLatency atomic.Int64 // tracking.Pacer.ClientLatency
 	limiter        *tracking.Limiter
 	faults         *faultMonitor
+	reservations   reservationTable
 	feedWatcher    *following.Watcher
 	// panelOrder is a permutation of all ledger numbers.
 	panelOrder []int

@@ -116,7 +116,7 @@ func (c *Client) searchLedgers(ctx context.Context, ids []receipt.ID, searchHome
 			missingIDs, missingIndexes = append(missingIDs, ids[index]), append(missingIndexes, index)
 			continue
 		}
-		found.addMissingShares(found.State.Backing, c.keyring.RetiredLedgers(), label.Set{})
+		found.addMissingShares(&found.State, c.keyring.RetiredLedgers(), label.Set{})
 		results[index] = *found
 	}
 	if len(missingIDs) == 0 {

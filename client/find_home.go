@@ -201,7 +201,7 @@ func (c *Client) searchAllLedgersAndHomes(ctx context.Context, ids []receipt.ID)
 			isRegistered := search.matchesEntry(&record.ReceiptView)
 			if !isRegistered && search.found != nil { // The receipt has moved since the search.
 				*record = *search.found
-				record.addMissingShares(record.State.Backing, c.keyring.RetiredLedgers(), label.Set{})
+				record.addMissingShares(&record.State, c.keyring.RetiredLedgers(), label.Set{})
 			}
 			return isRegistered || search.found != nil
 		})

@@ -30,9 +30,15 @@ type Owner struct {
 	Signer    Signer
 	// AsHolder selects the receipts that are locked to PublicKey, instead of those that it owns.
 	AsHolder bool
+
+	// filter is set by a selection, and applies only to holdings.
+	filter api.HoldingsFilter
 }
 
 func (o *Owner) selectsState(state *receipt.State) bool {
+	if !o.filter.SelectsState(state.Kind, state.Owner) {
+		return false
+	}
 	if o.AsHolder {
 		return state.Terms.IsLockedTo(o.PublicKey)
 	}
@@ -151,7 +157,7 @@ func (s holdingsSource) ScanRange(ctx context.Context, ledger label.LedgerID, mi
 	if err != nil {
 		return false, err
 	}
-	query := api.HoldingsQuery{OwnerAccess: access, RangeIndex: rangeIndex, MinHeight: minHeight, AsHolder: s.owner.AsHolder, Window: s.window.IDWindow}
+	query := api.HoldingsQuery{OwnerAccess: access, RangeIndex: rangeIndex, MinHeight: minHeight, AsHolder: s.owner.AsHolder, Window: s.window.IDWindow, HoldingsFilter: s.owner.filter}
 	ids, honestCount, isLastRange, err := s.listCandidates(ctx, ledger, query)
 	if err == nil {
 		err = s.window.AddReceipts(ctx, ledger, honestCount)

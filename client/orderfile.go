@@ -80,6 +80,10 @@ func checkFileKeys[File any](encoded []byte) error {
 // valid, so the result shows exactly what a further signature agrees to.
 func ParseOrderFile(manifest *proof.Manifest, encoded []byte) (*Request, error) {
 	request, err := parseOrderFile(manifest, encoded)
+	if err == nil && request.Kind == message.RequestOrder && len(manifest.Kinds) > 0 {
+		outputs, _ := receipt.ApplyOrder(request.ID, &request.Order, request.InputStates) // parseOrderFile has applied it.
+		err = checkKinds(manifest, &request.Order, request.InputStates, outputs)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidFile, err)
 	}

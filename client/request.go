@@ -51,6 +51,8 @@ type Request struct {
 	hasUncheckedNumbers bool
 	// operatorKey is the second signer of a redemption. Nil means unknown.
 	operatorKey *receipt.PublicKey
+	// reservation is set for an order whose inputs the client has selected.
+	reservation *reservation
 }
 
 // MarkNew declares that no ledger can have received request yet, and returns it.

@@ -75,7 +75,7 @@ func (c *Client) addReclaims(ctx context.Context, results []Receipt, answered la
 	for index := range results {
 		found := &results[index]
 		if found.Status.IsLive() {
-			found.addMissingShares(found.State.Backing, c.keyring.RetiredLedgers(), label.Set{})
+			found.addMissingShares(&found.State, c.keyring.RetiredLedgers(), label.Set{})
 		}
 		if found.mayBeReclaimed(c.keyring.RetiredLedgers()) {
 			candidates[found.State.ID] = append(candidates[found.State.ID], found)
@@ -108,20 +108,20 @@ func (c *Client) addReclaims(ctx context.Context, results []Receipt, answered la
 		}
 	}
 	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.Ledger, b.Ledger) })
-	strandedBackings := map[receipt.ID]receipt.Backing{}
+	strandedStates := map[receipt.ID]*receipt.State{}
 	for _, event := range events {
 		state := &event.Details.Receipts[0].State
 		if event.Details.Kind == message.EventStranded {
-			strandedBackings[state.ID] = state.Backing
+			strandedStates[state.ID] = state
 			continue
 		}
 		for _, found := range candidates[event.Details.Inputs[0].ID] {
 			found.addReplacement(event.Ledger, event.Details.Inputs[0].Version, state)
 		}
 	}
-	for id, backing := range strandedBackings {
+	for id, state := range strandedStates {
 		for _, found := range candidates[id] {
-			found.addMissingShares(backing, c.keyring.RetiredLedgers(), issuers.Subtract(pruned))
+			found.addMissingShares(state, c.keyring.RetiredLedgers(), issuers.Subtract(pruned))
 		}
 	}
 	for index := range results {
@@ -132,7 +132,7 @@ func (c *Client) addReclaims(ctx context.Context, results []Receipt, answered la
 
 func (r *Receipt) addReplacement(issuer label.LedgerID, strandedVersion uint64, replacement *receipt.State) {
 	r.ReclaimedAs = append(r.ReclaimedAs, replacement.ID)
-	r.Shares = append(r.Shares, RetiredShare{issuer, replacement.Backing.Total(), ShareReplaced, replacement.ID})
+	r.Shares = append(r.Shares, RetiredShare{issuer, replacement.Backing.Total(), ShareReplaced, replacement.ID, selectKindCode(replacement.Kind)})
 	r.ReclaimsUnknownAt.Remove(issuer)
 	if !r.Status.IsLive() {
 		r.Ledger, r.Status, r.State.Version = issuer, message.StatusReclaimed, strandedVersion

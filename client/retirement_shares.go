@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -28,12 +29,21 @@ type RetiredShare struct {
 	Quantity    uint64         `json:"quantity,string"`
 	Status      ShareStatus    `json:"status"`
 	Replacement receipt.ID     `json:"replacement,omitzero"`
+	// Kind is empty unless it has the form of a registered kind's code.
+	Kind string `json:"kind,omitzero"`
 }
 
-// addMissingShares adds to r.Shares those of backing that their issuers have not replaced.
+func selectKindCode(kind string) string {
+	if proof.IsKindCode(kind) {
+		return kind
+	}
+	return ""
+}
+
+// addMissingShares adds to r.Shares those of state that their issuers have not replaced.
 // searched holds the issuers whose replacements would be among r.Shares.
-func (r *Receipt) addMissingShares(backing receipt.Backing, retired, searched label.Set) {
-	for _, share := range backing {
+func (r *Receipt) addMissingShares(state *receipt.State, retired, searched label.Set) {
+	for _, share := range state.Backing {
 		status := ShareUnknown
 		switch {
 		case slices.ContainsFunc(r.Shares, func(listed RetiredShare) bool { return listed.Issuer == share.Issuer }):
@@ -45,6 +55,6 @@ func (r *Receipt) addMissingShares(backing receipt.Backing, retired, searched la
 		case searched.Contains(share.Issuer):
 			status = ShareNotReplaced
 		}
-		r.Shares = append(r.Shares, RetiredShare{Issuer: share.Issuer, Quantity: share.Quantity, Status: status})
+		r.Shares = append(r.Shares, RetiredShare{Issuer: share.Issuer, Quantity: share.Quantity, Status: status, Kind: selectKindCode(state.Kind)})
 	}
 }

@@ -25,6 +25,9 @@ func (c *Client) Submit(ctx context.Context, request *Request) (Outcome, error) 
 // calls but must not block, and request may be reused once SubmitAsync returns. ctx is
 // only polled, so many calls can share one at no cost.
 func (c *Client) SubmitAsync(ctx context.Context, request *Request, done func(Outcome, error)) {
+	if request.reservation != nil {
+		done = request.reservation.wrapCallback(done)
+	}
 	if err := request.Validate(c.keyring.LedgerCount()); err != nil {
 		done(Outcome{OrderID: request.ID}, fmt.Errorf("%w: %w", ErrInvalidRequest, err))
 		return

@@ -47,6 +47,8 @@ const (
 	ReasonLockExpired
 	ReasonNoticePeriod
 	ReasonWrongSigner
+	ReasonIssuerNotPermitted
+	ReasonMixedIssuers
 	reasonCount
 )
 
@@ -90,6 +92,8 @@ var reasonTexts = [reasonCount]struct{ name, description string }{
 	ReasonLockExpired:             {"lock_expired", "an input's lock has expired, so the order needs the signature of its owner instead of the holder's"},
 	ReasonNoticePeriod:            {"notice_period", "an input has not been frozen for the network's notice period"},
 	ReasonWrongSigner:             {"wrong_signer", "the order lacks the signature of the current key of the authority or, in a reassignment, of an issuer's operator"},
+	ReasonIssuerNotPermitted:      {"issuer_not_permitted", "the deciding ledger's manifest does not permit that issuer for the kind; see 'tessera kind list'"},
+	ReasonMixedIssuers:            {"mixed_issuers", "a receipt of a registered kind has one issuer, so those of different issuers cannot be merged"},
 }
 
 // String returns the stable identifier of r, such as "input_not_active".

@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -41,6 +42,7 @@ const (
 const (
 	keyChangesFormatVersion   = 2
 	noticePeriodFormatVersion = 3
+	kindsFormatVersion        = 4
 )
 
 // ErrInvalidManifest matches every manifest validation error.
@@ -118,6 +120,8 @@ type Manifest struct {
 	Ledgers      []LedgerInfo      `json:"ledgers"`
 	// NoticePeriodSeconds is 0 for DefaultNoticePeriod. See GetNoticePeriod.
 	NoticePeriodSeconds uint32 `json:"notice_period_seconds,omitempty"`
+	// Kinds lists the kinds that are not metal. An update can only add kinds, and issuers to them.
+	Kinds []KindInfo `json:"kinds,omitempty"`
 	// RevokedClients lists the public keys of revoked client certificates.
 	RevokedClients []receipt.PublicKey `json:"revoked_clients,omitempty"`
 	// KeyChanges leads from the first keys to AuthorityKey and each OperatorKey. An update can only append to it,
@@ -151,14 +155,18 @@ func (m *Manifest) Clone() *Manifest {
 	clone := *m
 	clone.Ledgers, clone.RevokedClients = slices.Clone(m.Ledgers), slices.Clone(m.RevokedClients)
 	clone.KeyChanges, clone.RevokedAuthorityKeys = slices.Clone(m.KeyChanges), slices.Clone(m.RevokedAuthorityKeys)
+	clone.Kinds = slices.Clone(m.Kinds)
 	return &clone
 }
 
 // Digest returns what the authority signs: every field but the signature.
 func (m *Manifest) Digest() receipt.Digest {
 	buffer := codec.AppendCount([]byte("tessera/manifest\x00"), m.FormatVersion)
-	if m.NoticePeriodSeconds != 0 {
+	if m.NoticePeriodSeconds != 0 || len(m.Kinds) > 0 {
 		buffer = binary.BigEndian.AppendUint32(buffer, m.NoticePeriodSeconds)
+	}
+	if len(m.Kinds) > 0 {
+		buffer = m.appendKinds(buffer)
 	}
 	buffer = binary.AppendUvarint(append(buffer, m.Network[:]...), m.Version)
 	buffer = codec.AppendCount(append(buffer, m.AuthorityKey[:]...), len(m.Ledgers))
@@ -179,6 +187,9 @@ func (m *Manifest) Digest() receipt.Digest {
 }
 
 func (m *Manifest) selectFormatVersion() int {
+	if len(m.Kinds) > 0 {
+		return kindsFormatVersion
+	}
 	if m.NoticePeriodSeconds != 0 {
 		return noticePeriodFormatVersion
 	}
@@ -224,7 +235,7 @@ func (m *Manifest) Validate() error {
 			return fmt.Errorf("%w: ledgers %d and %d have the same operator name %q", ErrInvalidManifest, first, index, ledger.Operator)
 		}
 	}
-	return m.validateKeyChanges()
+	return cmp.Or(m.validateKinds(), m.validateKeyChanges())
 }
 
 func (l *LedgerInfo) validate() error {
@@ -256,7 +267,7 @@ func checkDistinctKeys(keys ReplicaKeys) error {
 // CheckUpdate reports whether next may replace m. An update can admit ledgers,
 // rename operators, move replicas, revoke clients and add key changes. It cannot otherwise change a
 // ledger's keys or policies, so the authority can never act for a ledger.
-// It cannot undo a revocation or shorten the notice period. CheckUpdate does not check the signature of next.
+// It cannot undo a revocation or a registration, or shorten the notice period. CheckUpdate does not check the signature of next.
 func (m *Manifest) CheckUpdate(next *Manifest) error {
 	switch {
 	case next.Network != m.Network:
@@ -269,6 +280,8 @@ func (m *Manifest) CheckUpdate(next *Manifest) error {
 		return fmt.Errorf("%w: ledger count is %d, expected at least %d", ErrInvalidManifest, len(next.Ledgers), len(m.Ledgers))
 	case next.GetNoticePeriod() < m.GetNoticePeriod():
 		return fmt.Errorf("%w: the notice period is %v, expected at least the %v of version %d", ErrInvalidManifest, next.GetNoticePeriod(), m.GetNoticePeriod(), m.Version)
+	case !m.keepsKinds(next):
+		return fmt.Errorf("%w: the update removes a kind of version %d or one of its issuers, or changes its decimals", ErrInvalidManifest, m.Version)
 	case !hasPrefix(next.KeyChanges, m.KeyChanges) || !hasPrefix(next.RevokedAuthorityKeys, m.RevokedAuthorityKeys):
 		return fmt.Errorf("%w: the update lacks a key change or a revoked authority key of version %d", ErrInvalidManifest, m.Version)
 	}

@@ -170,7 +170,7 @@ func checkSplit(outputs []Output, state *State) error {
 		}
 	}
 	if unassigned := remainder.Total(); unassigned != 0 {
-		return fmt.Errorf("%w: outputs omit %d mg of receipt %v", ErrNotConserved, unassigned, state.ID)
+		return fmt.Errorf("%w: outputs omit the quantity %d of receipt %v", ErrNotConserved, unassigned, state.ID)
 	}
 	return nil
 }

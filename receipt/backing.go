@@ -83,11 +83,11 @@ func (b Backing) Divide(quantities []uint64) ([]Backing, error) {
 	parts := make([]Backing, len(quantities), len(quantities)+1)
 	for index, quantity := range quantities {
 		if quantity == 0 {
-			return nil, fmt.Errorf("%w: quantity %d of the split is 0", ErrInvalidQuantity, index+1)
+			return nil, fmt.Errorf("%w: quantity %d is 0 in the split", ErrInvalidQuantity, index+1)
 		}
 		for quantity > 0 {
 			if len(remainder) == 0 {
-				return nil, fmt.Errorf("%w: the split quantities exceed the receipt's %s", ErrNotConserved, FormatQuantity(b.Total()))
+				return nil, fmt.Errorf("%w: the split quantities exceed the receipt's total", ErrNotConserved)
 			}
 			taken := min(quantity, remainder[0].Quantity)
 			parts[index] = append(parts[index], Share{Issuer: remainder[0].Issuer, Quantity: taken})

@@ -90,10 +90,10 @@ func (d *describer) writeTableWithTerms(output io.Writer, header []string, rows 
 	writeTable(output, header, rows)
 }
 
-func (d *describer) describeBacking(backing receipt.Backing) []string {
+func (d *describer) describeBacking(kind string, backing receipt.Backing) []string {
 	shares := make([]string, len(backing))
 	for index, share := range backing {
-		shares[index] = receipt.FormatQuantity(share.Quantity) + " at " + d.manifest.DescribeLedger(share.Issuer)
+		shares[index] = d.manifest.FormatQuantity(kind, share.Quantity) + " at " + d.manifest.DescribeLedger(share.Issuer)
 	}
 	return shares
 }
@@ -117,9 +117,10 @@ func (d *describer) writeReceipt(output io.Writer, view *message.ReceiptView, wa
 		rows = appendRows(rows, "Open order", view.OrderID.String())
 	}
 	if view.HasState() {
-		rows = appendRows(rows, "Kind", state.Kind)
-		rows = appendRows(rows, "Quantity", receipt.FormatQuantity(state.Backing.Total()))
-		rows = appendRows(rows, "Backing", d.describeBacking(state.Backing)...)
+		kind := d.manifest.GetDisplayKind(state)
+		rows = appendRows(rows, "Kind", kind)
+		rows = appendRows(rows, "Quantity", d.manifest.FormatQuantity(kind, state.Backing.Total()))
+		rows = appendRows(rows, "Backing", d.describeBacking(kind, state.Backing)...)
 		rows = appendRows(rows, "Owner", d.describeOwner(state.Owner))
 		if _, hasName := d.keyNames[state.Owner]; hasName {
 			rows = appendRows(rows, "", state.Owner.Address().String())
@@ -149,10 +150,10 @@ func (d *describer) writeReceipt(output io.Writer, view *message.ReceiptView, wa
 func (d *describer) writeReceiptTable(output io.Writer, views []*message.ReceiptView) {
 	rows, terms := make([][]string, len(views)), make([]*receipt.Terms, len(views))
 	for index, view := range views {
-		state := &view.State
+		state, kind := &view.State, d.manifest.GetDisplayKind(&view.State)
 		terms[index] = state.Terms
 		rows[index] = []string{
-			state.ID.String(), state.Kind, receipt.FormatQuantity(state.Backing.Total()), d.describeOwner(state.Owner),
+			state.ID.String(), kind, d.manifest.FormatQuantity(kind, state.Backing.Total()), d.describeOwner(state.Owner),
 			d.manifest.DescribeLedger(state.Controller), view.Label.Ledgers().String(), d.describeStatus(view),
 		}
 	}

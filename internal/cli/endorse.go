@@ -38,7 +38,7 @@ func newEndorseCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return env.printEndorsements(display.NewEndorsements(&result))
+		return env.printEndorsements(display.NewEndorsements(s.client.Manifest(), &result))
 	})
 }
 

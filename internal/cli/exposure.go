@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/big"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,7 +21,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/quote"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // defaultScanTimeout is for commands that read every receipt of the network.
@@ -96,7 +94,7 @@ func writeExposureTables(output io.Writer, manifest *proof.Manifest, exposure *i
 		if total.Owner != nil {
 			owner = total.Owner.Address().String()
 		}
-		totals[total.Class] = append(totals[total.Class], []string{total.Kind, owner, strconv.Itoa(total.ReceiptCount), formatSum(total.Quantity)})
+		totals[total.Class] = append(totals[total.Class], []string{total.Kind, owner, strconv.Itoa(total.ReceiptCount), manifest.FormatSum(total.Kind, &total.Quantity.Int)})
 	}
 	for index := range exposure.Receipts {
 		exposed := &exposure.Receipts[index]
@@ -106,7 +104,7 @@ func writeExposureTables(output io.Writer, manifest *proof.Manifest, exposure *i
 		rows := make([][]string, len(chunk))
 		for index, exposed := range chunk {
 			rows[index] = []string{
-				exposed.ID.String(), exposed.Kind, receipt.FormatQuantity(exposed.Quantity), manifest.DescribeLedger(exposed.Controller),
+				exposed.ID.String(), exposed.Kind, manifest.FormatQuantity(exposed.Kind, exposed.Quantity), manifest.DescribeLedger(exposed.Controller),
 				strings.Join(append([]string{exposed.Status}, describeExposedTerms(exposed)...), "; "),
 			}
 		}
@@ -127,16 +125,23 @@ func writeExposureTables(output io.Writer, manifest *proof.Manifest, exposure *i
 }
 
 func writeExposureCSV(output io.Writer, manifest *proof.Manifest, receipts []incident.ExposedReceipt) error {
-	fmt.Fprintln(output, "id,class,kind,quantity_mg,owner,controller,operator,status,owner_address,lock_holder,lock_purpose,freeze_reference,warrant")
+	fmt.Fprintln(output, "id,class,kind,quantity_mg,owner,controller,operator,status,owner_address,lock_holder,lock_purpose,freeze_reference,warrant,amount")
 	return writeChunks(output, receipts, "", func(text *bytes.Buffer, chunk []incident.ExposedReceipt) error {
 		rows := make([][]string, len(chunk))
 		for index, exposed := range chunk {
+			milligrams, amount := strconv.FormatUint(exposed.Quantity, 10), ""
+			if info := manifest.GetKind(exposed.Kind); info != nil {
+				amount = info.FormatAmount(milligrams)
+			}
+			if !manifest.IsMetal(exposed.Kind) { // A sum of that column must not add cash to metal.
+				milligrams = ""
+			}
 			rows[index] = []string{
-				escapeCell(exposed.ID.String()), string(exposed.Class), escapeCell(exposed.Kind), strconv.FormatUint(exposed.Quantity, 10),
+				escapeCell(exposed.ID.String()), string(exposed.Class), escapeCell(exposed.Kind), milligrams,
 				escapeCell(exposed.Owner.String()), strconv.Itoa(int(exposed.Controller)), escapeCell(manifest.Ledgers[exposed.Controller].Operator), exposed.Status,
 				exposed.OwnerAddress.String(),
 			}
-			rows[index] = append(rows[index], listTermsCells(&exposed)...)
+			rows[index] = append(append(rows[index], listTermsCells(&exposed)...), amount)
 		}
 		return csv.NewWriter(text).WriteAll(rows)
 	})
@@ -162,14 +167,6 @@ func listTermsCells(exposed *incident.ExposedReceipt) []string {
 		warrant = escapeCell(exposed.Warrant.Number)
 	}
 	return []string{holder, purpose, reference, warrant}
-}
-
-func formatSum(sum *incident.Quantity) string {
-	magnitude := new(big.Int).Abs(&sum.Int)
-	if !magnitude.IsUint64() {
-		return sum.String() + " mg"
-	}
-	return strings.Repeat("-", max(0, -sum.Sign())) + receipt.FormatQuantity(magnitude.Uint64())
 }
 
 // escapeCell prefixes an apostrophe to text that a spreadsheet would take for a formula or a number.

@@ -45,7 +45,10 @@ func newHoldingsCommand(env *environment) *cobra.Command {
 		output := bufio.NewWriter(env.stdout)
 		// The reader of the output may be slow, so each part has its own timeout.
 		if ctx := command.Root().Context(); env.jsonOutput {
-			err = writeReceiptsJSON(output, parts.readParts(ctx), display.NewReceipts, func() map[string]any { return parts.completeFields(fields) })
+			convert := func(views []*message.ReceiptView) []display.Receipt {
+				return display.NewReceipts(s.client.Manifest(), views)
+			}
+			err = writeReceiptsJSON(output, parts.readParts(ctx), convert, func() map[string]any { return parts.completeFields(fields) })
 		} else {
 			err = s.newDescriber().writeHoldings(ctx, output, parts)
 		}
@@ -78,7 +81,7 @@ func (d *describer) writeHoldings(ctx context.Context, output io.Writer, parts *
 		if receiptCount > 0 && len(views) > 0 {
 			fmt.Fprintln(output)
 		}
-		sums.AddReceipts(views)
+		sums.AddReceipts(d.manifest, views)
 		receiptCount += len(views)
 		err = writeChunks(output, views, "\n", func(text *bytes.Buffer, chunk []*message.ReceiptView) error {
 			d.writeReceiptTable(text, chunk)
@@ -96,8 +99,13 @@ func (d *describer) writeHoldings(ctx context.Context, output io.Writer, parts *
 		}
 	}
 	fmt.Fprintf(output, "\nReceipts: %d\n", receiptCount)
-	for _, total := range sums.ListTotals() {
-		fmt.Fprintf(output, "%s: %v t\n", escapeText(total.Kind), decimal.RequireFromString(total.Quantity).Shift(-milligramsPerTonneExponent))
+	for _, total := range sums.ListTotals(d.manifest) {
+		sum := decimal.RequireFromString(total.Quantity)
+		text := sum.Shift(-milligramsPerTonneExponent).String() + " t"
+		if !d.manifest.IsMetal(total.Kind) {
+			text = d.manifest.FormatSum(total.Kind, sum.BigInt())
+		}
+		fmt.Fprintf(output, "%s: %s\n", escapeText(total.Kind), text)
 	}
 	return nil
 }

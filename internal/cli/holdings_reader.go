@@ -89,6 +89,6 @@ func (r *holdingsReader) sumHoldings(ctx context.Context) (sums display.KindSums
 		return nil, 0, err
 	}
 	sums, r.unavailable = display.KindSums{}, part.Cursor.Unavailable
-	sums.AddReceipts(part.Receipts)
+	sums.AddReceipts(r.client.Manifest(), part.Receipts)
 	return sums, len(part.Receipts), nil
 }

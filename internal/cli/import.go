@@ -80,6 +80,7 @@ func (c *importCommand) importFile(ctx context.Context, path string) error {
 		return err
 	}
 	c.options.DecimalMark, c.options.ResolveOwner = mark, s.parseOwner
+	c.options.Manifest = s.client.RefreshManifest(ctx)
 	c.options.ListOwnerNames = s.wallet.ListOwnerNames
 	file, err := c.parseFile(path)
 	if err == nil && !c.options.LiteralNumbers {
@@ -97,12 +98,12 @@ func (c *importCommand) importFile(ctx context.Context, path string) error {
 	}
 	result, err := c.issueWarrants(ctx, s, ledger, file.Warrants)
 	if err != nil {
-		writeImportTotals(c.stderr, totals)
+		c.writeTotals(c.stderr, totals)
 		return err
 	}
 	return c.printResult(importResult{result, totals}, func(output io.Writer) {
 		fmt.Fprintf(output, "Issued: %d\nAlready issued, and left unchanged: %d\n", result.Issued, result.AlreadyIssued)
-		writeImportTotals(output, totals)
+		c.writeTotals(output, totals)
 	})
 }
 
@@ -143,7 +144,7 @@ func (c *importCommand) issueWarrants(ctx context.Context, s *session, ledger la
 	if c.skipComparison {
 		return result, nil
 	}
-	err = importer.CompareWarrants(ctx, result.Skipped, issuerArchive{s.client, ledger, c.timeout})
+	err = importer.CompareWarrants(ctx, c.options.Manifest, result.Skipped, issuerArchive{s.client, ledger, c.timeout})
 	if errors.Is(err, importer.ErrUncompared) {
 		err = fmt.Errorf("%w\n--skip-comparison matches rows by warrant number only", err)
 	}
@@ -186,10 +187,10 @@ func (c *importCommand) parseFile(path string) (*importer.File, error) {
 	return file, errors.Join(err, input.Close())
 }
 
-func writeImportTotals(output io.Writer, totals []importer.Total) {
+func (c *importCommand) writeTotals(output io.Writer, totals []importer.Total) {
 	var cells [][]string
 	for _, total := range totals {
-		cells = append(cells, []string{total.Kind, fmt.Sprint(total.WarrantCount), total.FormatQuantity()})
+		cells = append(cells, []string{total.Kind, fmt.Sprint(total.WarrantCount), c.options.Manifest.FormatSum(total.Kind, total.Quantity.BigInt())})
 	}
 	fmt.Fprintln(output, "\nTotals of the file:")
 	writeTable(output, []string{"KIND", "WARRANTS", "QUANTITY"}, cells)
@@ -221,10 +222,10 @@ func (c *importCommand) printWarrants(warrants []message.Warrant, totals []impor
 	return c.printResult(map[string]any{"warrants": rows, "totals": totals}, func(output io.Writer) {
 		var cells [][]string
 		for _, row := range rows[:min(len(rows), maxPreviewRows)] {
-			cells = append(cells, []string{row.Number, row.Kind, receipt.FormatQuantity(row.Quantity), row.Owner.Address().String()})
+			cells = append(cells, []string{row.Number, row.Kind, c.options.Manifest.FormatQuantity(row.Kind, row.Quantity), row.Owner.Address().String()})
 		}
 		writeTable(output, []string{"WARRANT", "KIND", "QUANTITY", "OWNER"}, cells)
-		writeImportTotals(output, totals)
+		c.writeTotals(output, totals)
 		fmt.Fprintf(output, "\nValid warrants: %d (%d shown). Nothing was issued.\n", len(rows), len(cells))
 	})
 }

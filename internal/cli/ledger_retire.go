@@ -16,7 +16,6 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"
-	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/internal/clients/retirement"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/label"
@@ -190,9 +189,10 @@ func (env *environment) printRetirement(manifest *proof.Manifest, report *retire
 	}{report, isDryRun, []reclaimedHolding{}}
 	var rows [][]string
 	for _, held := range report.Holdings {
-		address, quantity := held.Owner.Address(), formatSum(&incident.Quantity{Int: *held.Quantity})
-		result.Holdings = append(result.Holdings, reclaimedHolding{held.Owner, address, held.Issuer, held.Kind, held.ReceiptCount, held.Quantity.String()})
-		rows = append(rows, []string{address.String(), manifest.DescribeLedger(held.Issuer), held.Kind, strconv.Itoa(held.ReceiptCount), quantity})
+		kind := manifest.GetDisplayKind(&receipt.State{Kind: held.Kind, Backing: receipt.Backing{{Issuer: held.Issuer}}})
+		address, quantity := held.Owner.Address(), manifest.FormatSum(kind, held.Quantity)
+		result.Holdings = append(result.Holdings, reclaimedHolding{held.Owner, address, held.Issuer, kind, held.ReceiptCount, held.Quantity.String()})
+		rows = append(rows, []string{address.String(), manifest.DescribeLedger(held.Issuer), kind, strconv.Itoa(held.ReceiptCount), quantity})
 	}
 	for _, entries := range report.Unlocated {
 		env.printProgress("Warning: %s knows only the digests of %d receipts from before rules version 3, and cannot reclaim those at a retired ledger. --json lists the digests.",

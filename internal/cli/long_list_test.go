@@ -49,7 +49,7 @@ func TestHoldingsJSONEqualsStandardEncoding(t *testing.T) {
 	views[1].Label.AddEdge(2, 0)
 	var text bytes.Buffer
 	fields := map[string]any{"unavailable_ledgers": label.NewSet(1, 200)}
-	err := writeReceiptsJSON(&text, newSinglePart(views), display.NewReceipts, func() map[string]any { return fields })
-	fields["receipts"] = display.NewReceipts(views)
+	err := writeReceiptsJSON(&text, newSinglePart(views), func(chunk []*message.ReceiptView) []display.Receipt { return display.NewReceipts(nil, chunk) }, func() map[string]any { return fields })
+	fields["receipts"] = display.NewReceipts(nil, views)
 	requireJSONOf(t, fields, &text, err)
 }

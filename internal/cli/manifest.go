@@ -106,14 +106,18 @@ func (env *environment) installManifest(_ *cobra.Command, paths []string) error 
 }
 
 func (env *environment) saveManifest(manifest *proof.Manifest) error {
+	if err := env.installNextManifest(manifest); err != nil {
+		return err
+	}
+	return env.printManifest(manifest)
+}
+
+func (env *environment) installNextManifest(manifest *proof.Manifest) error {
 	previous, _ := env.getProfile().LoadManifest() // Without one, every key is new.
 	if err := manifest.CheckNewKeys(previous); err != nil {
 		return err
 	}
-	if err := env.getProfile().InstallManifest(manifest); err != nil {
-		return err
-	}
-	return env.printManifest(manifest)
+	return env.getProfile().InstallManifest(manifest)
 }
 
 // loadAuthority returns the profile's manifest and the key that signs it.
@@ -131,27 +135,35 @@ func (env *environment) loadAuthority() (*proof.Manifest, identity.NamedKey, err
 
 // updateManifest signs and saves the next version of the profile's manifest.
 func (env *environment) updateManifest(change func(*proof.Manifest) error) error {
+	next, err := env.signNextManifest(change)
+	if err == nil {
+		err = env.saveManifest(next)
+	}
+	if err == nil {
+		env.printProgress("The change takes effect after 'tessera manifest publish'.")
+	}
+	return err
+}
+
+// signNextManifest returns the profile's manifest after change, with the next version unless that has changed nothing.
+func (env *environment) signNextManifest(change func(*proof.Manifest) error) (*proof.Manifest, error) {
 	current, _, err := env.loadAuthority()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	next := current.Clone()
 	if err := change(next); err != nil {
-		return err
+		return nil, err
 	}
 	if next.Digest() != current.Digest() {
 		next.Version++
 	}
 	authority, err := env.getProfile().FindKey(next.AuthorityKey) // change may have replaced it.
 	if err != nil {
-		return err
+		return nil, err
 	}
 	next.Sign(signature.NewSigner(authority.Key))
-	if err := env.saveManifest(next); err != nil {
-		return err
-	}
-	env.printProgress("The change takes effect after 'tessera manifest publish'.")
-	return nil
+	return next, nil
 }
 
 func newSetAddressCommand(env *environment) *cobra.Command {

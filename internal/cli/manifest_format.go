@@ -27,5 +27,9 @@ func (env *environment) printManifest(manifest *proof.Manifest) error {
 		}
 		writeTable(output, []string{"LEDGER", "OPERATOR", "ENDORSE", "REQUIRE CONFIRMED", "REPLICAS"}, rows)
 		fmt.Fprintln(output, "\nThese are the policies that the ledgers started with. 'tessera status' shows the current ones.")
+		if len(manifest.Kinds) > 0 {
+			fmt.Fprintln(output)
+			writeKinds(output, manifest)
+		}
 	})
 }

@@ -33,6 +33,11 @@ type publication struct {
 }
 
 func publishManifest(ctx context.Context, s *session, _ []string) error {
+	return publishManifestWithFields(ctx, s, map[string]any{})
+}
+
+// publishManifestWithFields adds its result to fields, which are the JSON output.
+func publishManifestWithFields(ctx context.Context, s *session, fields map[string]any) error {
 	manifest, err := s.profile.LoadManifest() // The client may have learned a later one, which is a conflict.
 	if err != nil {
 		return err
@@ -64,7 +69,8 @@ func publishManifest(ctx context.Context, s *session, _ []string) error {
 			failures = append(failures, []string{manifest.DescribeLedger(result.Ledger), result.Cause})
 		}
 	}
-	err = s.env.printResult(map[string]any{"version": manifest.Version, "ledgers": results}, func(output io.Writer) {
+	fields["version"], fields["ledgers"] = manifest.Version, results
+	err = s.env.printResult(fields, func(output io.Writer) {
 		fmt.Fprintf(output, "%d of %d ledgers have manifest version %d.\n", len(results)-len(failures), len(results), manifest.Version)
 		writeTable(output, nil, failures)
 	})

@@ -4,12 +4,16 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
+	"github.com/tevora-clearing/tessera/message"
 )
 
 func init() {
@@ -104,8 +108,8 @@ func newIssueCommand(env *environment) *cobra.Command {
 	addLedgerNameFlag(command, &issue.Ledger, "ledger", "issuing ledger")
 	flags := command.Flags()
 	flags.StringVar(&issue.Owner, "owner", "", "owner, by address or by the name of a key or contact")
-	flags.StringVar(&issue.Kind, "kind", "", "commodity and grade, such as copper/A")
-	flags.StringVar(&issue.Quantity, "quantity", "", "mass with a unit, such as 25t or 12.5kg")
+	flags.StringVar(&issue.Kind, "kind", "", "commodity and grade, such as copper/A, or a registered kind, such as USD")
+	flags.StringVar(&issue.Quantity, "quantity", "", "mass with a unit, such as 25t or 12.5kg, or an amount of a registered kind, such as 1000.00")
 	flags.StringVar(&issue.Warrant, "warrant", "", "warrant number; a ledger issues each one once")
 	flags.BoolVar(&issue.Indivisible, "indivisible", false, "issue a lot that cannot be split or merged, and keeps its warrant number")
 	flags.BoolVar(&issue.LiteralNumbers, "literal-numbers", false, "accept a warrant number that differs from an issued one only in non-ASCII characters")
@@ -124,28 +128,62 @@ func newIssueCommand(env *environment) *cobra.Command {
 func newTransferCommand(env *environment) *cobra.Command {
 	var transfer wallet.Transfer
 	command := &cobra.Command{
-		Use: "transfer ID...", Short: "Move receipts to a ledger or an owner, all or none", Args: cobra.MinimumNArgs(1),
-		Example: "  tessera transfer $ID --to-ledger 1 --from-owner alice --to-owner bob",
+		Use: "transfer ID...", Short: "Move receipts to a ledger or an owner, all or none", Args: requireIDsOrKind(&transfer.Kind, 1),
+		Example: "  tessera transfer $ID --to-ledger 1 --from-owner alice --to-owner bob\n" +
+			"  tessera transfer --kind USD --quantity 1000.00 --to-ledger 1 --from-owner alice --to-owner bob",
 	}
+	flags := command.Flags()
+	flags.StringVar(&transfer.Kind, "kind", "", "instead of IDs, select receipts of this kind of --from-owner")
+	flags.StringVar(&transfer.Quantity, "quantity", "", "quantity of --kind, such as 500t or 1000.00; the change returns to the owner")
+	flags.StringVar(&transfer.Holder, "holder", "", "select among the receipts that are locked to this holder, who signs instead of the owner")
+	flags.StringVar(&transfer.PayKind, "pay-kind", "", "kind in which --to-owner pays --from-owner in the same order")
+	flags.StringVar(&transfer.PayAmount, "pay-amount", "", "amount of --pay-kind")
 	addTransferFlags(command, &transfer)
 	addFastFlag(command, &transfer.OrderTerms)
 	env.addQuietFlag(command)
 	return env.setSessionAction(command, defaultOrderTimeout, func(ctx context.Context, s *session, ids []string) error {
 		transfer.Receipts = ids
+		return s.submitTransfer(ctx, &transfer)
+	})
+}
+
+// requireIDsOrKind accepts at least minCount arguments, or none once kind is set.
+func requireIDsOrKind(kind *string, minCount int) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		if *kind != "" && len(arguments) == 0 {
+			return nil
+		}
+		return cobra.MinimumNArgs(minCount)(command, arguments)
+	}
+}
+
+// submitTransfer selects again if another process has spent a selected receipt first. That refusal is final, so at most one order is saved.
+func (s *session) submitTransfer(ctx context.Context, transfer *wallet.Transfer) error {
+	const maxAttemptCount, maxRetryDelay = 64, 100 * time.Millisecond
+	for attempt := 1; ; attempt++ {
 		request, err := transfer.BuildRequest(ctx, s.wallet)
 		if err != nil {
 			return err
 		}
-		env.warnOfIgnoredFastFlag(transfer.Fast, request)
-		return s.submitRequest(ctx, request)
-	})
+		s.env.warnOfIgnoredFastFlag(transfer.Fast && attempt == 1, request)
+		outcome, err := s.settleRequest(ctx, request)
+		if err != nil {
+			return err
+		}
+		isConflict := outcome.Status == client.Refused && (outcome.Reason == message.ReasonInputNotActive || outcome.Reason == message.ReasonInputMismatch)
+		if !isConflict || transfer.Kind == "" || attempt == maxAttemptCount || !timing.Sleep(ctx, rand.N(maxRetryDelay)) {
+			return s.printOutcome(ctx, outcome)
+		}
+		s.env.printProgress("Order %v was refused, because another order has spent a selected receipt. Selecting again.", request.ID)
+	}
 }
 
 func newMergeCommand(env *environment) *cobra.Command {
 	var merge wallet.Merge
 	command := &cobra.Command{
-		Use: "merge ID ID...", Short: "Merge receipts of one kind, from any ledgers, into a new one", Args: cobra.MinimumNArgs(2),
+		Use: "merge ID ID...", Short: "Merge receipts of one kind, from any ledgers, into a new one", Args: requireIDsOrKind(&merge.Kind, 2),
 	}
+	command.Flags().StringVar(&merge.Kind, "kind", "", "instead of IDs, merge up to 1,024 small receipts of this kind of --from-owner")
 	addTransferFlags(command, (*wallet.Transfer)(&merge))
 	return env.setOperationAction(command, &merge, func(ids []string) { merge.Receipts = ids })
 }
@@ -158,7 +196,7 @@ func newSplitCommand(env *environment) *cobra.Command {
 	}
 	addOrderTermsFlags(command, &split.OrderTerms)
 	addFastFlag(command, &split.OrderTerms)
-	command.Flags().StringArrayVar(&split.Quantities, "quantity", nil, "mass of one output (repeatable); the remainder is the last output")
+	command.Flags().StringArrayVar(&split.Quantities, "quantity", nil, "quantity of one output (repeatable); the remainder is the last output")
 	command.Flags().BoolVar(&split.ByIssuer, "by-issuer", false, "make one output per issuer; works while an issuer is down")
 	command.MarkFlagsOneRequired("quantity", "by-issuer")
 	command.MarkFlagsMutuallyExclusive("quantity", "by-issuer")

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -25,6 +26,7 @@ func newOrderCreateCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use: "create", Short: "Write an unsigned order, such as a swap or a redemption, to a file", Args: cobra.NoArgs,
 		Example: "  tessera order create --transfer $COPPER=bob --transfer $GOLD=alice --to-ledger 0 --output swap.json\n" +
+			"  tessera order create --transfer $COPPER=bob --pay bob:alice:USD:246250.00 --to-ledger 0 --output sale.json\n" +
 			"  tessera order create --redeem $COPPER --output redemption.json\n" +
 			"  tessera order create --reassign $COPPER --to-owner carol --output reassignment.json",
 	}
@@ -39,10 +41,19 @@ func newOrderCreateCommand(env *environment) *cobra.Command {
 		draft.Transfers = append(draft.Transfers, wallet.DraftTransfer{Receipt: id, ToOwner: owner})
 		return nil
 	})
+	command.Flags().Func("pay", "`FROM:TO:KIND:QUANTITY[:HOLDER]`: select FROM's cash or metal, or what it has locked to HOLDER, and give it to TO (repeatable)", func(text string) error {
+		fields := strings.Split(text, ":")
+		if len(fields) < 4 || len(fields) > 5 || slices.Contains(fields, "") {
+			return errors.New("expected FROM:TO:KIND:QUANTITY or FROM:TO:KIND:QUANTITY:HOLDER")
+		}
+		fields = append(fields, "")
+		draft.Payments = append(draft.Payments, wallet.Payment{FromOwner: fields[0], ToOwner: fields[1], Kind: fields[2], Quantity: fields[3], Holder: fields[4]})
+		return nil
+	})
 	path := command.Flags().String("output", "", "order file to create")
 	command.Flags().StringVar(&draft.Redeem, "redeem", "", "redeem the receipt with this `ID`; its owner, its issuer's operator and a lock's holder sign")
 	command.Flags().StringVar(&draft.Split, "split", "", "split the receipt with this `ID`; its owner and a lock's holder sign")
-	command.Flags().StringArrayVar(&draft.Quantities, "quantity", nil, "mass of one output of --split (repeatable); the remainder is the last output")
+	command.Flags().StringArrayVar(&draft.Quantities, "quantity", nil, "quantity of one output of --split (repeatable); the remainder is the last output")
 	addListFlag(command, &draft.Lock, "lock", "lock the receipts with these comma-separated `IDs`; their owners sign")
 	addLockFlags(command, &draft.LockTerms)
 	addListFlag(command, &draft.Unlock, "unlock", "release the receipts with these `IDs`; their locks' holders sign")
@@ -51,11 +62,13 @@ func newOrderCreateCommand(env *environment) *cobra.Command {
 	addListFlag(command, &draft.Reassign, "reassign", "give the frozen receipts with these `IDs` to --to-owner; the authority and their issuers' operators sign")
 	command.Flags().StringVar(&draft.ToOwner, "to-owner", "", "new owner of --reassign")
 	markFlagsRequired(command, "output")
-	command.MarkFlagsOneRequired("transfer", "redeem", "split", "lock", "unlock", "freeze", "unfreeze", "reassign")
+	command.MarkFlagsOneRequired("transfer", "pay", "redeem", "split", "lock", "unlock", "freeze", "unfreeze", "reassign")
 	command.MarkFlagsRequiredTogether("split", "quantity")
 	command.MarkFlagsRequiredTogether("reassign", "to-owner")
-	command.MarkFlagsRequiredTogether("transfer", "to-ledger")
 	return env.setSessionAction(command, defaultReadTimeout, func(ctx context.Context, s *session, _ []string) error {
+		if (draft.Transfers != nil || draft.Payments != nil) != (draft.ToLedger != "") {
+			return newUsageError("--transfer and --pay need --to-ledger, and the other operations exclude it")
+		}
 		request, err := s.wallet.BuildDraft(ctx, &draft)
 		if err != nil {
 			return err
@@ -168,7 +181,7 @@ func (env *environment) confirmOrder(manifest *proof.Manifest, request *client.R
 }
 
 func (env *environment) printOrder(manifest *proof.Manifest, request *client.Request) error {
-	order, err := display.NewOrder(request)
+	order, err := display.NewOrder(manifest, request)
 	if err != nil {
 		return err
 	}

@@ -74,7 +74,7 @@ func (d *describer) writeOrder(output io.Writer, order *display.Order) {
 	appendStates := func(item, role string, states []receipt.State) {
 		for _, state := range states {
 			rows = append(rows, []string{
-				item, d.describeOwner(state.Owner), role, state.Kind, strings.Join(d.describeBacking(state.Backing), " + "), state.ID.String(),
+				item, d.describeOwner(state.Owner), role, state.Kind, strings.Join(d.describeBacking(state.Kind, state.Backing), " + "), state.ID.String(),
 			})
 			terms = append(terms, state.Terms)
 		}
@@ -85,4 +85,24 @@ func (d *describer) writeOrder(output io.Writer, order *display.Order) {
 	}
 	fmt.Fprintln(output)
 	d.writeTableWithTerms(output, []string{"ITEM", "OWNER", "", "KIND", "BACKING", "RECEIPT"}, rows, terms)
+	d.writeNetChanges(output, order.NetChanges)
+	for _, kind := range order.UnknownKinds {
+		fmt.Fprintf(output, "\n%s\n", display.DescribeUnknownCode(d.manifest, kind))
+	}
+}
+
+func (d *describer) writeNetChanges(output io.Writer, changes []display.NetChange) {
+	var rows [][]string
+	for _, change := range changes {
+		text, isNegative := strings.CutPrefix(change.Text, "-")
+		direction := "in"
+		if isNegative {
+			direction = "out"
+		}
+		rows = append(rows, []string{d.describeOwner(change.Owner.PublicKey()), direction, change.Kind, text})
+	}
+	if len(rows) > 0 {
+		fmt.Fprintln(output)
+		writeTable(output, []string{"NET FOR", "", "KIND", "QUANTITY"}, rows)
+	}
 }

@@ -65,7 +65,7 @@ func (env *environment) printTradeProof(manifest *proof.Manifest, path string, e
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	trade, err := display.NewProvenTrade(&proven)
+	trade, err := display.NewProvenTrade(manifest, &proven)
 	if err != nil {
 		return err
 	}

@@ -83,16 +83,25 @@ func writeUnknownOrder(output io.Writer, outcome *client.Outcome) {
 
 // submitRequest submits request and prints its outcome.
 func (s *session) submitRequest(ctx context.Context, request *client.Request) error {
+	outcome, err := s.settleRequest(ctx, request)
+	if err != nil {
+		return err
+	}
+	return s.printOutcome(ctx, outcome)
+}
+
+// settleRequest submits request, and records its outcome in the profile.
+func (s *session) settleRequest(ctx context.Context, request *client.Request) (client.Outcome, error) {
 	s.warnOfUnverifiedSearch(request)
 	stopCheck := s.startIssuerCheck(ctx, request)
 	outcome, err := s.client.Submit(ctx, request)
 	stopCheck()
 	if err != nil {
-		return fmt.Errorf("order %v: %w", request.ID, err)
+		return outcome, fmt.Errorf("order %v: %w", request.ID, err)
 	}
 	s.maybeSaveTradeProof(ctx, request, &outcome)
 	s.updatePendingOrder(request, outcome.Status)
-	return s.printOutcome(ctx, outcome)
+	return outcome, nil
 }
 
 func (s *session) warnOfUnverifiedSearch(request *client.Request) {

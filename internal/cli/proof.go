@@ -67,7 +67,7 @@ func (env *environment) printProof(manifest *proof.Manifest, path string, encode
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	return env.printResult(display.NewProvenReceipt(&proven), func(output io.Writer) {
+	return env.printResult(display.NewProvenReceipt(manifest, &proven), func(output io.Writer) {
 		fmt.Fprintf(output, "Valid proof. %s certified it in block %d.\nIt was true at %v; the receipt may have changed since.\n"+
 			"A dishonest ledger can omit its own taint, which 'tessera show' verifies.\n\n",
 			manifest.DescribeLedger(proven.Ledger), proven.Height, proven.Time)

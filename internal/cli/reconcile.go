@@ -10,7 +10,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 func init() { registerCommand(newReconcileCommand) }
@@ -39,10 +38,11 @@ func writeReconciliation(output io.Writer, manifest *proof.Manifest, result inci
 	var balances, suspects [][]string
 	for _, balance := range result.Balances {
 		issuer := manifest.DescribeLedger(balance.Issuer)
+		formatSum := func(sum *incident.Quantity) string { return manifest.FormatSum(balance.Kind, &sum.Int) }
 		balances = append(balances, []string{issuer, balance.Kind, formatSum(&balance.Outstanding), formatSum(&balance.Held), formatSum(&balance.Difference)})
 		for _, suspect := range balance.Suspects {
 			suspects = append(suspects, []string{
-				suspect.ID.String(), issuer, balance.Kind, receipt.FormatQuantity(suspect.Quantity), manifest.DescribeLedger(suspect.Controller), suspect.Reason,
+				suspect.ID.String(), issuer, balance.Kind, manifest.FormatQuantity(balance.Kind, suspect.Quantity), manifest.DescribeLedger(suspect.Controller), suspect.Reason,
 			})
 		}
 	}

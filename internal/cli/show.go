@@ -25,7 +25,7 @@ func newShowCommand(env *environment) *cobra.Command {
 			return err
 		}
 		view := &found[0].ReceiptView
-		result := display.NewFoundReceipt(&found[0])
+		result := display.NewFoundReceipt(s.client.Manifest(), &found[0])
 		if err != nil {
 			env.printProgress("Warning: %v", err)
 		}

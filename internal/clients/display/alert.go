@@ -12,7 +12,7 @@ func NewAlertEvent(manifest *proof.Manifest, alert *client.Alert, noticedAt time
 	state := &alert.Receipt.State
 	event := Event{
 		Type: "tainted", Description: "by " + DescribeLedgers(manifest, alert.TaintedBy), Ledger: state.Controller, Time: noticedAt.UTC(),
-		Inputs: []Input{{ID: state.ID, Version: state.Version, Ledger: state.Controller}}, Receipts: []Receipt{NewReceipt(alert.Receipt)},
+		Inputs: []Input{{ID: state.ID, Version: state.Version, Ledger: state.Controller}}, Receipts: []Receipt{NewReceipt(manifest, alert.Receipt)},
 		TaintedBy: alert.TaintedBy, DisputedBy: alert.DisputedBy,
 	}
 	if alert.TaintedBy.IsEmpty() {

@@ -79,7 +79,7 @@ type UnreachedReceipt struct {
 // NewOwnerFreeze returns the JSON form of freeze, which has reference.
 func NewOwnerFreeze(manifest *proof.Manifest, freeze *client.OwnerFreeze, reference string) OwnerFreeze {
 	result := OwnerFreeze{Unreached: []UnreachedReceipt{}, UnavailableLedgers: freeze.Unavailable, SuspendedUntil: freeze.SuspendedUntil.Time()}
-	summary := Outcome{Outcome: client.Saved.String(), Reference: reference, Receipts: NewReceipts(ListPointers(freeze.Frozen))}
+	summary := Outcome{Outcome: client.Saved.String(), Reference: reference, Receipts: NewReceipts(manifest, ListPointers(freeze.Frozen))}
 	result.Orders = []BatchOrder{}
 	for index := range freeze.Orders {
 		result.Orders = append(result.Orders, newBatchOrder(manifest, &freeze.Orders[index]))

@@ -3,6 +3,7 @@ package display
 import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/client/endorsement"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -23,7 +24,7 @@ type EndorsementFailure struct {
 }
 
 // NewEndorsements returns the JSON form of result.
-func NewEndorsements(result *endorsement.Result) Endorsements {
+func NewEndorsements(manifest *proof.Manifest, result *endorsement.Result) Endorsements {
 	status, failures := client.Saved, make([]EndorsementFailure, len(result.Failures))
 	for index, failure := range result.Failures {
 		failures[index] = EndorsementFailure{failure.ID, failure.Status.String(), failure.Reason}
@@ -31,5 +32,5 @@ func NewEndorsements(result *endorsement.Result) Endorsements {
 			status = failure.Status
 		}
 	}
-	return Endorsements{status.String(), append([]receipt.OrderID{}, result.OrderIDs...), NewReceipts(ListPointers(result.Endorsed)), failures}
+	return Endorsements{status.String(), append([]receipt.OrderID{}, result.OrderIDs...), NewReceipts(manifest, ListPointers(result.Endorsed)), failures}
 }

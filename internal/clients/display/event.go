@@ -87,7 +87,7 @@ func newEvent(manifest *proof.Manifest, source *client.Event) Event {
 	details := &source.Details
 	event := Event{
 		Type: strings.ToLower(details.Kind.String()), Ledger: source.Ledger, Height: source.Height, Time: source.Time.Time(),
-		OrderID: details.ID, Reference: source.Reference, Receipts: NewReceipts(ListPointers(details.Receipts)), Reason: details.Reason.Describe(),
+		OrderID: details.ID, Reference: source.Reference, Receipts: NewReceipts(manifest, ListPointers(details.Receipts)), Reason: details.Reason.Describe(),
 	}
 	for _, input := range details.Inputs {
 		event.Inputs = append(event.Inputs, Input{ID: input.ID, Version: input.Version, Ledger: input.Source})
@@ -98,18 +98,18 @@ func newEvent(manifest *proof.Manifest, source *client.Event) Event {
 	switch kind := details.Kind; {
 	case kind == message.EventIssued && len(details.Warrants) > 0:
 		event.Warrant = &details.Warrants[0]
-		event.Description = fmt.Sprintf("%s of %s for warrant %s",
-			receipt.FormatQuantity(event.Receipts[0].Quantity), event.Receipts[0].Kind, quote.FormatText(event.Warrant.Number))
+		event.Description = fmt.Sprintf("%s for warrant %s",
+			manifest.DescribeQuantity(event.Receipts[0].Kind, event.Receipts[0].Quantity), quote.FormatText(event.Warrant.Number))
 	case kind == message.EventSettled && len(event.Inputs) > 0 && len(event.Receipts) > 0:
 		event.Adopted = details.Ledgers
 		event.Description = describeSettlement(manifest, &event) + describeTermsChange(details)
 	case kind == message.EventReclaimed && len(event.Inputs) > 0 && len(event.Receipts) > 0:
 		event.Dropped, event.ConfirmedBy = details.Ledgers, label.NewSet(source.Ledger)
 		event.Description = fmt.Sprintf("%s of %v, stranded by a retirement, became %v",
-			receipt.FormatQuantity(event.Receipts[0].Quantity), event.Inputs[0].ID, event.Receipts[0].ID)
+			manifest.FormatQuantity(event.Receipts[0].Kind, event.Receipts[0].Quantity), event.Inputs[0].ID, event.Receipts[0].ID)
 	case kind == message.EventStranded && len(event.Receipts) > 0:
-		event.Description = fmt.Sprintf("%s of %s with several issuers, which each replace only their own metal",
-			receipt.FormatQuantity(event.Receipts[0].Quantity), event.Receipts[0].Kind)
+		event.Description = fmt.Sprintf("%s with several issuers, which each replace only their own metal",
+			manifest.DescribeQuantity(event.Receipts[0].Kind, event.Receipts[0].Quantity))
 	case kind == message.EventRetired:
 		event.RetiredLedger = &details.Ledger
 		event.Description = describeRetirement(manifest, &event)
@@ -127,7 +127,7 @@ func newEvent(manifest *proof.Manifest, source *client.Event) Event {
 		event.DisputedBy = label.NewSet(details.Ledger)
 		event.Description = "by the issuer " + manifest.DescribeLedger(details.Ledger)
 	case kind == message.EventRedeemed && len(details.Receipts) > 0 && details.Receipts[0].HasState():
-		event.Description = fmt.Sprintf("%s of %s, retired at its issuer", receipt.FormatQuantity(event.Receipts[0].Quantity), event.Receipts[0].Kind)
+		event.Description = fmt.Sprintf("%s, retired at its issuer", manifest.DescribeQuantity(event.Receipts[0].Kind, event.Receipts[0].Quantity))
 	case kind == message.EventRedeemed:
 		event.Description = "retired at its issuer, whose archive no longer has the kind and the quantity"
 	default:
@@ -162,7 +162,7 @@ func describeSettlement(manifest *proof.Manifest, event *Event) string {
 	switch {
 	case len(event.Inputs) > 1:
 		return fmt.Sprintf("merge of %d receipts into %s, from %s",
-			len(event.Inputs), receipt.FormatQuantity(event.Receipts[0].Quantity), DescribeLedgers(manifest, sources))
+			len(event.Inputs), manifest.FormatQuantity(event.Receipts[0].Kind, event.Receipts[0].Quantity), DescribeLedgers(manifest, sources))
 	case event.Inputs[0].ID != event.Receipts[0].ID:
 		return fmt.Sprintf("split into %d receipts", len(event.Receipts))
 	}

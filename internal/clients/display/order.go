@@ -6,20 +6,24 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // Order is the JSON form of everything that a signature on an order agrees to.
 type Order struct {
-	OrderID        receipt.OrderID     `json:"order_id"`
-	Reference      string              `json:"reference"`
-	Destination    label.LedgerID      `json:"destination"`
-	Deadline       time.Time           `json:"deadline"`
-	Mode           string              `json:"mode"`
-	Issuers        label.Set           `json:"issuers"`
-	Trusted        label.Set           `json:"trusted"`
-	AllowTainted   bool                `json:"allow_tainted"`
-	Items          []OrderItem         `json:"items"`
+	OrderID      receipt.OrderID `json:"order_id"`
+	Reference    string          `json:"reference"`
+	Destination  label.LedgerID  `json:"destination"`
+	Deadline     time.Time       `json:"deadline"`
+	Mode         string          `json:"mode"`
+	Issuers      label.Set       `json:"issuers"`
+	Trusted      label.Set       `json:"trusted"`
+	AllowTainted bool            `json:"allow_tainted"`
+	Items        []OrderItem     `json:"items"`
+	NetChanges   []NetChange     `json:"net_changes"`
+	// UnknownKinds look like codes, but are shown as metal, because the manifest does not register them.
+	UnknownKinds   []string            `json:"unknown_kinds,omitempty"`
 	MissingSigners []receipt.PublicKey `json:"missing_signers"`
 	// Approvals has the signers that are accounts, and CancelApprovals those whose members have begun to cancel the order.
 	Approvals       []Approval `json:"approvals,omitempty"`
@@ -65,28 +69,32 @@ func describeChange(item *receipt.Item, destination label.LedgerID) string {
 }
 
 // NewOrder returns the JSON form of request, an order or a redemption with its input states.
-func NewOrder(request *client.Request) (Order, error) {
+func NewOrder(manifest *proof.Manifest, request *client.Request) (Order, error) {
 	var issuers label.Set
 	for index := range request.InputStates {
 		issuers = issuers.Union(request.InputStates[index].Backing.Issuers())
 	}
+	inputs, unknownKinds := setDisplayKinds(manifest, request.InputStates), listUnknownCodes(manifest, request.InputStates)
 	approvals, cancelApprovals := listApprovals(request)
 	if request.Kind == message.RequestRedeem {
 		return Order{
 			OrderID: request.ID, Reference: request.Reference, Destination: request.Ledger, Deadline: request.Deadline.Time(),
 			Mode: receipt.ModeConfirmed.String(), Issuers: issuers, MissingSigners: request.ListMissingSigners(), ControllerUnverified: request.IsSearchUnverified,
-			Items: []OrderItem{{Type: ItemTypeRedeem, Inputs: request.InputStates, Outputs: []receipt.State{}}}, Approvals: approvals,
+			Items: []OrderItem{{Type: ItemTypeRedeem, Inputs: inputs, Outputs: []receipt.State{}}}, Approvals: approvals,
+			NetChanges: listNetChanges(manifest, inputs, nil), UnknownKinds: unknownKinds,
 		}, nil
 	}
-	header, inputs := &request.Order.Header, request.InputStates
-	outputs, err := receipt.ApplyOrder(request.ID, &request.Order, inputs)
+	header := &request.Order.Header
+	outputs, err := receipt.ApplyOrder(request.ID, &request.Order, request.InputStates)
 	if err != nil {
 		return Order{}, err
 	}
+	outputs = setDisplayKinds(manifest, outputs)
 	order := Order{
 		OrderID: request.ID, Reference: header.Reference, Destination: header.Destination, Deadline: header.Deadline.Time(),
 		Mode: header.Mode.String(), Trusted: header.Trusted, AllowTainted: header.AllowTainted, MissingSigners: request.ListMissingSigners(),
 		Issuers: issuers, ControllerUnverified: request.IsSearchUnverified, IsEarlierRelease: !header.NamesIssuers(), Approvals: approvals, CancelApprovals: cancelApprovals,
+		NetChanges: listNetChanges(manifest, inputs, outputs), UnknownKinds: unknownKinds,
 	}
 	for _, item := range request.Order.Items {
 		order.Items = append(order.Items, OrderItem{

@@ -39,7 +39,7 @@ func DescribeUnknownID(outcome *client.Outcome) string {
 func NewOutcome(manifest *proof.Manifest, outcome *client.Outcome) Outcome {
 	result := Outcome{
 		Outcome: outcome.Status.String(), OrderID: outcome.OrderID, Reason: outcome.DescribeReason(manifest),
-		Reference: outcome.Reference, Receipts: NewReceipts(ListPointers(outcome.Receipts)), IsUnknownID: outcome.IsUnknownID,
+		Reference: outcome.Reference, Receipts: NewReceipts(manifest, ListPointers(outcome.Receipts)), IsUnknownID: outcome.IsUnknownID,
 		DependsOn: outcome.DependsOn, IsDestinationRetired: outcome.IsDestinationRetired,
 	}
 	for index := range result.Receipts {

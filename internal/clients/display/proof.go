@@ -5,6 +5,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -18,8 +19,8 @@ type ProvenReceipt struct {
 }
 
 // NewProvenReceipt returns the JSON form of proven.
-func NewProvenReceipt(proven *client.ProvenReceipt) ProvenReceipt {
-	return ProvenReceipt{Receipt: NewReceipt(&proven.ReceiptView), CertifiedBy: proven.Ledger, Height: proven.Height, AsOf: proven.Time.Time()}
+func NewProvenReceipt(manifest *proof.Manifest, proven *client.ProvenReceipt) ProvenReceipt {
+	return ProvenReceipt{Receipt: NewReceipt(manifest, &proven.ReceiptView), CertifiedBy: proven.Ledger, Height: proven.Height, AsOf: proven.Time.Time()}
 }
 
 // ProvenTrade is the JSON form of a verified proof of a trade.
@@ -35,9 +36,9 @@ type ProvenTrade struct {
 }
 
 // NewProvenTrade returns the JSON form of proven.
-func NewProvenTrade(proven *client.ProvenTrade) (ProvenTrade, error) {
-	order, err := NewOrder(proven.Request)
-	outcome := Outcome{Outcome: client.Saved.String(), OrderID: order.OrderID, Reference: order.Reference, Receipts: NewReceipts(ListPointers(proven.Outputs))}
+func NewProvenTrade(manifest *proof.Manifest, proven *client.ProvenTrade) (ProvenTrade, error) {
+	order, err := NewOrder(manifest, proven.Request)
+	outcome := Outcome{Outcome: client.Saved.String(), OrderID: order.OrderID, Reference: order.Reference, Receipts: NewReceipts(manifest, ListPointers(proven.Outputs))}
 	order.MissingSigners = []receipt.PublicKey{} // The certificate of a redemption stands for the operator's signature.
 	outcome.DependsOn = proven.ListDependencies()
 	return ProvenTrade{outcome, order, order.Destination, proven.Height, proven.Time.Time(), proven.UncertifiedIssuers}, err

@@ -3,21 +3,26 @@
 package display
 
 import (
+	"strconv"
+
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
 	"github.com/tevora-clearing/tessera/internal/clients/termsform"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // Receipt is the JSON form of a receipt. Controller is null unless the receipt is live,
 // and so is Owner, except in the event and the outcome of a redemption.
 type Receipt struct {
-	ID         receipt.ID         `json:"id"`
-	Version    uint64             `json:"version"`
-	Kind       string             `json:"kind"`
-	Quantity   uint64             `json:"quantity,string"`
+	ID       receipt.ID `json:"id"`
+	Version  uint64     `json:"version"`
+	Kind     string     `json:"kind"`
+	Quantity uint64     `json:"quantity,string"`
+	// Amount is Quantity in the unit of a registered kind, such as "1000.50".
+	Amount     string             `json:"amount,omitempty"`
 	Backing    receipt.Backing    `json:"backing"`
 	Owner      *receipt.PublicKey `json:"owner"`
 	Controller *label.LedgerID    `json:"controller"`
@@ -71,17 +76,20 @@ func listLedgers(ledgers label.Set) []int {
 }
 
 // NewReceipt returns the JSON form of view, and shares its memory.
-func NewReceipt(view *message.ReceiptView) Receipt {
-	return newReceiptWithAddress(view, new(view.State.Owner.Address().String()))
+func NewReceipt(manifest *proof.Manifest, view *message.ReceiptView) Receipt {
+	return newReceiptWithAddress(manifest, view, new(view.State.Owner.Address().String()))
 }
 
-func newReceiptWithAddress(view *message.ReceiptView, ownerAddress *string) Receipt {
+func newReceiptWithAddress(manifest *proof.Manifest, view *message.ReceiptView, ownerAddress *string) Receipt {
 	state := &view.State
 	result := Receipt{
-		ID: state.ID, Version: state.Version, Kind: state.Kind, Quantity: state.Backing.Total(), Backing: receipt.Backing{},
+		ID: state.ID, Version: state.Version, Kind: manifest.GetDisplayKind(state), Quantity: state.Backing.Total(), Backing: receipt.Backing{},
 		Status: view.Status.String(), Confirmed: view.Confirmed, OpenOrder: view.OrderID, SlotKey: listing.ComputeSlotKey(view),
 		Label:     Label{Ledgers: listLedgers(view.Label.Ledgers()), Edges: view.Label.Edges(), Removed: listLedgers(view.Label.Removed)},
 		TaintedBy: listLedgers(view.TaintedBy), DisputedBy: listLedgers(view.Label.DisputedBy), TaintUnverified: view.IsTaintUnverified,
+	}
+	if manifest.GetKind(result.Kind) != nil {
+		result.Amount = formatAmount(manifest, result.Kind, strconv.FormatUint(result.Quantity, 10))
 	}
 	if view.HasState() {
 		result.Backing, result.Variant = state.Backing, listing.ComputeVariant(state)
@@ -103,8 +111,8 @@ func newReceiptWithAddress(view *message.ReceiptView, ownerAddress *string) Rece
 }
 
 // NewFoundReceipt returns the JSON form of the result of a search.
-func NewFoundReceipt(found *client.Receipt) Receipt {
-	result := NewReceipt(&found.ReceiptView)
+func NewFoundReceipt(manifest *proof.Manifest, found *client.Receipt) Receipt {
+	result := NewReceipt(manifest, &found.ReceiptView)
 	result.ControllerUnverified, result.UnavailableLedgers = found.IsControllerUnverified, listLedgers(found.Unavailable)
 	result.ReclaimedAs, result.RetiredLedgers = found.ReclaimedAs, listLedgers(found.Retired)
 	result.Shares, result.ReclaimsUnknownAt = found.Shares, listLedgers(found.ReclaimsUnknownAt)
@@ -112,7 +120,7 @@ func NewFoundReceipt(found *client.Receipt) Receipt {
 }
 
 // NewReceipts returns the JSON forms of views. The result is never nil.
-func NewReceipts(views []*message.ReceiptView) []Receipt {
+func NewReceipts(manifest *proof.Manifest, views []*message.ReceiptView) []Receipt {
 	receipts := make([]Receipt, len(views))
 	var ownerAddress *string
 	for index, view := range views {
@@ -120,7 +128,7 @@ func NewReceipts(views []*message.ReceiptView) []Receipt {
 		if index == 0 || view.State.Owner != views[index-1].State.Owner {
 			ownerAddress = new(view.State.Owner.Address().String())
 		}
-		receipts[index] = newReceiptWithAddress(view, ownerAddress)
+		receipts[index] = newReceiptWithAddress(manifest, view, ownerAddress)
 	}
 	return receipts
 }

@@ -6,12 +6,11 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // DescribeShare returns a sentence that says whether a retirement has replaced share.
 func DescribeShare(manifest *proof.Manifest, share client.RetiredShare) string {
-	metal := fmt.Sprintf("%s issued by %s", receipt.FormatQuantity(share.Quantity), manifest.DescribeLedger(share.Issuer))
+	metal := fmt.Sprintf("%s issued by %s", manifest.FormatQuantity(share.Kind, share.Quantity), manifest.DescribeLedger(share.Issuer))
 	switch share.Status {
 	case client.ShareReplaced:
 		return fmt.Sprintf("Replaced after a retirement: %s, by receipt %v.", metal, share.Replacement)

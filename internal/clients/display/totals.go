@@ -7,13 +7,16 @@ import (
 	"strings"
 
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 )
 
-// KindTotal sums the receipts of one kind. Quantities are decimal milligrams, and can exceed 64 bits.
+// KindTotal sums the receipts of one kind. Quantities are decimal, count milligrams or the smallest unit of a registered kind, and can exceed 64 bits.
 type KindTotal struct {
 	Kind         string `json:"kind"`
 	ReceiptCount int    `json:"receipt_count"`
 	Quantity     string `json:"quantity"`
+	// Amount is Quantity in the unit of a registered kind.
+	Amount string `json:"amount,omitempty"`
 	// The suspect part is tainted or disputed.
 	SuspectCount    int    `json:"suspect_count"`
 	SuspectQuantity string `json:"suspect_quantity"`
@@ -36,13 +39,14 @@ type kindSum struct {
 }
 
 // AddReceipts adds views to the sums.
-func (s KindSums) AddReceipts(views []*message.ReceiptView) {
+func (s KindSums) AddReceipts(manifest *proof.Manifest, views []*message.ReceiptView) {
 	var quantity big.Int
 	for _, view := range views {
-		sum := s[view.State.Kind]
+		kind := manifest.GetDisplayKind(&view.State)
+		sum := s[kind]
 		if sum == nil {
 			sum = new(kindSum)
-			s[strings.Clone(view.State.Kind)] = sum
+			s[strings.Clone(kind)] = sum
 		}
 		sum.receiptCount++
 		sum.all.Add(&sum.all, quantity.SetUint64(view.State.Backing.Total()))
@@ -60,11 +64,14 @@ func (s KindSums) AddReceipts(views []*message.ReceiptView) {
 }
 
 // ListTotals returns the totals, ordered by kind. The result is never nil.
-func (s KindSums) ListTotals() []KindTotal {
+func (s KindSums) ListTotals(manifest *proof.Manifest) []KindTotal {
 	totals := []KindTotal{}
 	for _, kind := range slices.Sorted(maps.Keys(s)) {
 		sum := s[kind]
-		totals = append(totals, KindTotal{kind, sum.receiptCount, sum.all.String(), sum.suspectCount, sum.suspect.String(), sum.locked.String(), sum.frozen.String()})
+		totals = append(totals, KindTotal{
+			kind, sum.receiptCount, sum.all.String(), formatAmount(manifest, kind, sum.all.String()),
+			sum.suspectCount, sum.suspect.String(), sum.locked.String(), sum.frozen.String(),
+		})
 	}
 	return totals
 }

@@ -52,6 +52,13 @@ func explainTerms(manifest *proof.Manifest, terms *receipt.Terms) (sentences []s
 // ExplainTrust returns the sentences that say who controls a live receipt, and whom its holder must trust.
 func ExplainTrust(manifest *proof.Manifest, view *message.ReceiptView) (sentences []string) {
 	sentences = explainTerms(manifest, view.State.Terms)
+	if reason := manifest.CheckKind(view.State.Kind, view.State.Backing); reason != message.ReasonNone {
+		sentences = append(sentences, fmt.Sprintf("INVALID: this receipt is not %s, which has exactly one issuer, from among %s.",
+			view.State.Kind, DescribeLedgers(manifest, manifest.GetKind(view.State.Kind).Issuers)))
+	}
+	if warning := DescribeUnknownCode(manifest, view.State.Kind); warning != "" {
+		sentences = append(sentences, warning)
+	}
 	// The removed set is the senders' claim. Only a confirmation of this state supports it.
 	removedFormat := "Listed as endorsed away: %s. This is a claim of the ledgers in the label; the issuers have not confirmed this state."
 	if view.Confirmed {

@@ -9,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/spreadsheet"
 	"github.com/tevora-clearing/tessera/internal/clients/tradefile"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 // readTrades reserves the memory of each step before it. The file's text is reserved already.
@@ -18,7 +19,11 @@ func (b *batchCall) readTrades(request *http.Request) (err error) {
 	if err := b.reserveBytes(lineCount*tradeBytes + min(lineCount, int64(b.maxRunningCount))*requestBytes); err != nil {
 		return err
 	}
-	b.trades, err = parseTradeFile(request, b.body)
+	manifest := b.gateway.client.Manifest()
+	b.trades, err = parseTradeFile(manifest, request, b.body)
+	if err != nil && b.trades != nil && b.gateway.client.RefreshManifest(request.Context()).Version > manifest.Version { // It may register the file's kinds.
+		err = tradefile.CheckFields(b.gateway.client.Manifest(), b.trades)
+	}
 	if err != nil {
 		return err
 	}
@@ -39,7 +44,7 @@ func (b *batchCall) reserveBytes(count int64) error {
 }
 
 // parseTradeFile reads body as the parameters of request say, and checks every field.
-func parseTradeFile(request *http.Request, body []byte) ([]*tradefile.Trade, error) {
+func parseTradeFile(manifest *proof.Manifest, request *http.Request, body []byte) ([]*tradefile.Trade, error) {
 	query := request.URL.Query()
 	mark, isValid := spreadsheet.ParseDecimalMark(query.Get("decimal"))
 	if !isValid {
@@ -53,5 +58,5 @@ func parseTradeFile(request *http.Request, body []byte) ([]*tradefile.Trade, err
 	if err != nil {
 		return nil, err
 	}
-	return trades, tradefile.CheckFields(trades)
+	return trades, tradefile.CheckFields(manifest, trades)
 }

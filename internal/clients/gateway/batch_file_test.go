@@ -20,7 +20,7 @@ func TestMalformedFieldRejectsTheTradeFile(t *testing.T) {
 		`"op":"issue","ledger":0,"owner":"a","kind":"tin/A","quantity":"1t"`: "warrant number",
 	} {
 		file := `{"id":"1","op":"endorse"}` + "\n" + `{"id":"2",` + fields + "}"
-		_, err := parseTradeFile(httptest.NewRequestWithContext(t.Context(), http.MethodPost, batchPath, nil), []byte(file))
+		_, err := parseTradeFile(nil, httptest.NewRequestWithContext(t.Context(), http.MethodPost, batchPath, nil), []byte(file))
 		if err == nil {
 			t.Errorf("%s is accepted", fields)
 		} else if _, details := describeError(err); details.Code != "invalid_file" || !strings.Contains(err.Error(), "line 2: ") || !strings.Contains(err.Error(), cause) {
@@ -33,7 +33,7 @@ func TestParametersResolveAnAmbiguousTradeFile(t *testing.T) {
 	const file = "id,op,ledger,owner,kind,quantity,warrant\n1,issue,0,a,tin/A,12.500 kg,2024-03-01\n"
 	for mark, expected := range map[string]string{"point": "12.500 kg", "comma": "12500 kg"} {
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, batchPath+"?literal_numbers=true&decimal="+mark, nil)
-		trades, err := parseTradeFile(request, []byte(file))
+		trades, err := parseTradeFile(nil, request, []byte(file))
 		requireNoError(t, err)
 		if actual := trades[0].Operation.(*wallet.Issue).Quantity; actual != expected {
 			t.Errorf("decimal=%s: quantity is %q, expected %q", mark, actual, expected)

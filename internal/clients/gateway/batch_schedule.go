@@ -80,6 +80,8 @@ func (s *batchSchedule) completeJob(completion batchCompletion) {
 		if completion.status != client.Saved.String() || completion.failed != nil {
 			s.failedDependencies[dependent] = cmp.Or(completion.failed, completion.trade)
 		}
+	}
+	for _, dependent := range slices.Concat(completion.trade.Dependents, completion.trade.Followers) {
 		dependent.DependencyCount--
 		if dependent.DependencyCount == 0 {
 			s.ready = append(s.ready, dependent)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/clients/health"
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
@@ -38,7 +39,8 @@ func (g *gateway) getNetwork(request *http.Request) (any, error) {
 	}
 	group.Wait()
 	return map[string]any{
-		"network": manifest.Network, "manifest_version": manifest.Version, "ledgers": ledgers, "notice_period_seconds": int64(manifest.GetNoticePeriod().Seconds()),
+		"network": manifest.Network, "manifest_version": manifest.Version, "ledgers": ledgers, "kinds": display.ListKinds(manifest),
+		"notice_period_seconds": int64(manifest.GetNoticePeriod().Seconds()),
 	}, nil
 }
 

@@ -4,7 +4,8 @@ info:
   version: "1"
   description: >-
     The gateway signs with the keys of its profile and verifies every answer against the network's manifest.
-    Quantities in requests carry a unit, such as "25t"; in responses they are decimal strings of milligrams.
+    Quantities in requests carry a unit, such as "25t", or are amounts of a registered kind, such as "1000.00".
+    In responses they are decimal strings of milligrams, or of a registered kind's smallest unit.
     A list is complete when next_cursor is null; an earlier page can be short or empty.
 servers: [{url: ".", description: The gateway that serves this file.}, {url: "http://127.0.0.1:8480"}]
 security: [{token: []}]
@@ -564,8 +565,9 @@ components:
     Ledger: {type: integer, minimum: 0, maximum: 255}
     Ledgers: {type: array, items: {$ref: "#/components/schemas/Ledger"}}
     LedgerName: {type: [integer, string], description: A ledger number or operator name.}
-    Milligrams: {type: string, pattern: "^-?[0-9]+$"}
-    Mass: {type: string, description: A number and a unit. It is never rounded., examples: [25t, 12.5 kg]}
+    Quantity: {type: string, pattern: "^-?[0-9]+$", description: "Milligrams, or the smallest unit of a registered kind."}
+    Amount: {type: string, pattern: "^[0-9]+([.][0-9]+)?$", description: "The quantity of a registered kind in its unit, such as 1000.00. Metal has none."}
+    QuantityText: {type: string, description: "A number and a unit of mass, or an amount of a registered kind. It is never rounded.", examples: [25t, 12.5 kg, "1000.00"]}
     Duration: {type: string, examples: [500ms, 30s, 5m]}
     Time: {type: string, format: date-time}
     NextCursor: {type: [string, "null"]}
@@ -603,15 +605,21 @@ components:
         ledger: {$ref: "#/components/schemas/LedgerName"}
         owner: {$ref: "#/components/schemas/OwnerName"}
         kind: {type: string, examples: [copper/A]}
-        quantity: {$ref: "#/components/schemas/Mass"}
+        quantity: {$ref: "#/components/schemas/QuantityText"}
         warrant: {type: string, description: The warrant number. A ledger issues each one once.}
         attributes: {type: object, additionalProperties: {type: string}}
         indivisible: {type: boolean, description: "The lot can never be split or merged, and keeps its warrant number."}
     Transfer:
       type: object
       allOf: [{$ref: "#/components/schemas/OrderTerms"}]
-      required: [receipts, to_ledger]
+      required: [to_ledger]
+      description: Has receipts, or kind with one from_owner. A merge takes none of quantity, holder, pay_kind and pay_amount.
       properties:
+        kind: {type: string, description: "Select receipts of this kind. If no set has the quantity, the error is precondition_failed. A merge takes up to 1,024 small ones."}
+        quantity: {$ref: "#/components/schemas/QuantityText"}
+        holder: {$ref: "#/components/schemas/OwnerName", description: "Select whole receipts that are locked to this holder, who signs instead of from_owner."}
+        pay_kind: {type: string, description: The kind in which to_owner pays from_owner in the same order.}
+        pay_amount: {$ref: "#/components/schemas/QuantityText"}
         receipts: {type: array, minItems: 1, maxItems: 1024, items: {$ref: "#/components/schemas/ReceiptID"}}
         to_ledger: {$ref: "#/components/schemas/LedgerName"}
         to_owner: {$ref: "#/components/schemas/OwnerName"}
@@ -621,7 +629,7 @@ components:
       required: [receipt]
       properties:
         receipt: {$ref: "#/components/schemas/ReceiptID"}
-        quantities: {type: array, items: {$ref: "#/components/schemas/Mass"}, description: The remainder is the last output.}
+        quantities: {type: array, items: {$ref: "#/components/schemas/QuantityText"}, description: The remainder is the last output.}
         by_issuer: {type: boolean, description: Make one output per issuer instead.}
     ReceiptOperation:
       type: object
@@ -664,10 +672,10 @@ components:
     Draft:
       type: object
       allOf: [{$ref: "#/components/schemas/OrderTerms"}, {$ref: "#/components/schemas/LockTerms"}]
-      description: Has one of transfers with to_ledger, redeem, split with quantities, lock with holder and purpose, unlock, freeze with reference, unfreeze, and reassign with to_owner. The receipts of the last five are at one ledger.
+      description: Has one of transfers or payments or both with to_ledger, redeem, split with quantities, lock with holder and purpose, unlock, freeze with reference, unfreeze, and reassign with to_owner. The receipts of the last five are at one ledger.
       properties:
         split: {$ref: "#/components/schemas/ReceiptID"}
-        quantities: {type: array, items: {$ref: "#/components/schemas/Mass"}}
+        quantities: {type: array, items: {$ref: "#/components/schemas/QuantityText"}}
         lock: {$ref: "#/components/schemas/ReceiptIDs"}
         unlock: {$ref: "#/components/schemas/ReceiptIDs"}
         freeze: {$ref: "#/components/schemas/ReceiptIDs"}
@@ -677,6 +685,18 @@ components:
         redeem: {$ref: "#/components/schemas/ReceiptID"}
         to_ledger: {$ref: "#/components/schemas/LedgerName"}
         transfers: {type: array, items: {$ref: "#/components/schemas/DraftTransfer"}}
+        payments: {type: array, maxItems: 1024, items: {$ref: "#/components/schemas/Payment"}}
+    Payment:
+      type: object
+      description: A quantity of cash or metal, whose receipts the gateway selects. The change returns to from_owner at to_ledger.
+      required: [from_owner, to_owner, kind, quantity]
+      properties:
+        from_owner: {$ref: "#/components/schemas/OwnerName"}
+        to_owner: {$ref: "#/components/schemas/OwnerName"}
+        kind: {type: string}
+        quantity: {$ref: "#/components/schemas/QuantityText"}
+        holder: {$ref: "#/components/schemas/OwnerName"}
+        from_ledger: {$ref: "#/components/schemas/LedgerName"}
     DraftTransfer:
       type: object
       allOf: [{$ref: "#/components/schemas/Preconditions"}]
@@ -805,7 +825,7 @@ components:
       required: [issuer, quantity]
       properties:
         issuer: {$ref: "#/components/schemas/Ledger"}
-        quantity: {$ref: "#/components/schemas/Milligrams"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
     Edge:
       type: object
       required: [from, to]
@@ -855,6 +875,7 @@ components:
       allOf: [{$ref: "#/components/schemas/ReceiptTerms"}]
       required: [id, version, status, kind, quantity, backing, owner, controller, confirmed, label, tainted_by, disputed_by]
       properties:
+        amount: {$ref: "#/components/schemas/Amount"}
         id: {$ref: "#/components/schemas/ReceiptID"}
         version: {type: integer}
         status: {enum: [ACTIVE, OUTGOING, MOVED, CONSUMED, REDEEMED, RECLAIMED, UNKNOWN]}
@@ -863,7 +884,7 @@ components:
         shares: {$ref: "#/components/schemas/RetiredShares"}
         reclaims_unknown_at: {type: array, items: {type: integer}, description: The ledgers that may have pruned the record of such a replacement.}
         kind: {type: string}
-        quantity: {$ref: "#/components/schemas/Milligrams"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
         backing: {type: array, items: {$ref: "#/components/schemas/Share"}}
         owner: {type: [string, "null"], description: "Null unless the status is ACTIVE or OUTGOING, or the receipt is that of a redemption's event or outcome."}
         owner_address: {type: [string, "null"], description: The address of owner.}
@@ -955,13 +976,14 @@ components:
       description: The suspect part is tainted or disputed.
       required: [kind, receipt_count, quantity, suspect_count, suspect_quantity, locked_quantity, frozen_quantity]
       properties:
+        amount: {$ref: "#/components/schemas/Amount"}
         kind: {type: string}
         receipt_count: {type: integer}
-        quantity: {$ref: "#/components/schemas/Milligrams"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
         suspect_count: {type: integer}
-        suspect_quantity: {$ref: "#/components/schemas/Milligrams"}
-        locked_quantity: {$ref: "#/components/schemas/Milligrams"}
-        frozen_quantity: {$ref: "#/components/schemas/Milligrams"}
+        suspect_quantity: {$ref: "#/components/schemas/Quantity"}
+        locked_quantity: {$ref: "#/components/schemas/Quantity"}
+        frozen_quantity: {$ref: "#/components/schemas/Quantity"}
     Inexact:
       type: boolean
       description: The pages so far can show both the inputs and the outputs of a merge or split, or neither. Once set, it is set up to the last page.
@@ -995,8 +1017,9 @@ components:
         type: object
         required: [issuer, quantity, status]
         properties:
+          kind: {type: string, description: Absent for metal.}
           issuer: {$ref: "#/components/schemas/Ledger"}
-          quantity: {$ref: "#/components/schemas/Milligrams"}
+          quantity: {$ref: "#/components/schemas/Quantity"}
           status: {enum: [replaced, issuer_retired, not_replaced, unknown]}
           replacement: {$ref: "#/components/schemas/ReceiptID"}
     WarrantMatches:
@@ -1095,8 +1118,20 @@ components:
         outputs: {type: array, items: {$ref: "#/components/schemas/State"}}
     Order:
       type: object
-      required: [order_id, reference, destination, deadline, mode, issuers, trusted, allow_tainted, items, missing_signers]
+      required: [order_id, reference, destination, deadline, mode, issuers, trusted, allow_tainted, items, net_changes, missing_signers]
       properties:
+        net_changes:
+          type: array
+          description: What each owner gains or, if negative, gives, after its change.
+          items:
+            type: object
+            required: [owner_address, kind, quantity, text]
+            properties:
+              owner_address: {type: string}
+              kind: {type: string}
+              quantity: {$ref: "#/components/schemas/Quantity"}
+              text: {type: string, description: The quantity in the kind's unit.}
+        unknown_kinds: {type: array, description: Kinds that look like codes but are not registered., items: {type: string}}
         order_id: {$ref: "#/components/schemas/OrderID"}
         reference: {type: string}
         destination: {$ref: "#/components/schemas/Ledger"}
@@ -1145,8 +1180,18 @@ components:
         accepted_sources: {$ref: "#/components/schemas/Ledgers"}
     Network:
       type: object
-      required: [network, manifest_version, notice_period_seconds, ledgers]
+      required: [network, manifest_version, notice_period_seconds, ledgers, kinds]
       properties:
+        kinds:
+          type: array
+          description: The registered kinds. Every other kind is metal. A receipt of one that lacks exactly one permitted issuer has the kind invalid:CODE.
+          items:
+            type: object
+            required: [kind, decimals, issuers]
+            properties:
+              kind: {type: string}
+              decimals: {type: integer}
+              issuers: {$ref: "#/components/schemas/Ledgers"}
         notice_period_seconds: {type: integer, description: How long a receipt is frozen before it can be reassigned.}
         network: {type: string}
         manifest_version: {type: integer}
@@ -1242,7 +1287,7 @@ components:
         kind: {type: string}
         owner: {$ref: "#/components/schemas/PublicKey"}
         receipt_count: {type: integer}
-        quantity: {$ref: "#/components/schemas/Milligrams"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
     ExposedReceipt:
       type: object
       allOf: [{$ref: "#/components/schemas/ReceiptTerms"}]
@@ -1251,7 +1296,7 @@ components:
         id: {$ref: "#/components/schemas/ReceiptID"}
         class: {$ref: "#/components/schemas/ExposureClass"}
         kind: {type: string}
-        quantity: {$ref: "#/components/schemas/Milligrams"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
         owner: {$ref: "#/components/schemas/PublicKey"}
         owner_address: {$ref: "#/components/schemas/Address"}
         controller: {$ref: "#/components/schemas/Ledger"}
@@ -1281,9 +1326,9 @@ components:
       properties:
         issuer: {$ref: "#/components/schemas/Ledger"}
         kind: {type: string}
-        outstanding: {$ref: "#/components/schemas/Milligrams"}
-        held: {$ref: "#/components/schemas/Milligrams"}
-        difference: {$ref: "#/components/schemas/Milligrams"}
+        outstanding: {$ref: "#/components/schemas/Quantity"}
+        held: {$ref: "#/components/schemas/Quantity"}
+        difference: {$ref: "#/components/schemas/Quantity"}
         receipts: {type: array, items: {type: object}, description: The receipts that may be behind a difference.}
     Reconciliation:
       type: object

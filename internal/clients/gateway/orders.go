@@ -102,7 +102,7 @@ func (g *gateway) endorseReceipts(request *http.Request) (any, error) {
 		return nil, err
 	}
 	result, err := getWallet(request).EndorseReceipts(request.Context(), &selection)
-	return display.NewEndorsements(&result), err
+	return display.NewEndorsements(g.client.Manifest(), &result), err
 }
 
 func parseOrderID(request *http.Request) (receipt.OrderID, error) {
@@ -178,7 +178,7 @@ func (g *gateway) describeOrder(order *client.Request, err error) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	terms, err := display.NewOrder(order)
+	terms, err := display.NewOrder(g.client.GetManifestFor(g.settler.ctx, order.InputStates...), order)
 	if err != nil {
 		return nil, err
 	}

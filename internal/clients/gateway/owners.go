@@ -14,10 +14,10 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-func sumHoldings(views []*message.ReceiptView) map[string]any {
+func (g *gateway) sumHoldings(views []*message.ReceiptView) map[string]any {
 	sums := display.KindSums{}
-	sums.AddReceipts(views)
-	return map[string]any{"receipt_count": len(views), "totals_by_kind": sums.ListTotals()}
+	sums.AddReceipts(g.client.Manifest(), views)
+	return map[string]any{"receipt_count": len(views), "totals_by_kind": sums.ListTotals(g.client.Manifest())}
 }
 
 func (g *gateway) listHoldings(request *http.Request) (any, error) {
@@ -32,7 +32,7 @@ func (g *gateway) listHoldings(request *http.Request) (any, error) {
 	}
 	pager := receiptPager[*message.ReceiptView]{
 		listRequest: list, gateway: g,
-		sumItems: sumHoldings,
+		sumItems: g.sumHoldings,
 		getID:    func(view *message.ReceiptView) receipt.ID { return view.State.ID },
 		locate: func(view *message.ReceiptView) copyLocation {
 			return copyLocation{view.State.Controller, listing.ComputeVariant(&view.State)}
@@ -53,7 +53,7 @@ func (g *gateway) listHoldings(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	fields["receipts"] = display.NewReceipts(views)
+	fields["receipts"] = display.NewReceipts(g.client.Manifest(), views)
 	g.addRetiredLedgers(fields)
 	return fields, nil
 }

@@ -39,7 +39,7 @@ func (g *gateway) getReceipt(request *http.Request) (any, error) {
 	if !getCall(request).canSeeOrdersOf(&found[0].State) {
 		found[0].OrderID = receipt.OrderID{} // An order ID gives access to the whole order.
 	}
-	result := display.NewFoundReceipt(&found[0])
+	result := display.NewFoundReceipt(g.client.GetManifestFor(request.Context(), found[0].State), &found[0])
 	result.Warrant = g.wallet.LookUpWarrant(request.Context(), &found[0].ReceiptView)
 	return result, nil
 }
@@ -51,7 +51,7 @@ func (g *gateway) exportProof(request *http.Request) (any, error) {
 
 func (g *gateway) verifyProof(request *http.Request) (any, error) {
 	proven, err := client.VerifyProof(g.client.Manifest(), getCall(request).body)
-	return display.NewProvenReceipt(&proven), err
+	return display.NewProvenReceipt(g.client.GetManifestFor(request.Context(), proven.State), &proven), err
 }
 
 func (g *gateway) findWarrant(request *http.Request) (any, error) {

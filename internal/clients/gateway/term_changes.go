@@ -35,7 +35,7 @@ func (g *gateway) changeTerms(newOperation func() wallet.BatchOperation) handler
 		change := &termChange{call: getCall(request), gateway: g, operation: newOperation()}
 		err := decodeBody(request, change.operation)
 		if err == nil {
-			err = wallet.CheckSyntax(change.operation)
+			err = wallet.CheckSyntax(g.client.Manifest(), change.operation)
 		}
 		if err == nil {
 			change.keyed, err = parseKeyedOperation(request, func() (receipt.Digest, error) {

@@ -39,5 +39,5 @@ func (g *gateway) verifyTradeProof(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return display.NewProvenTrade(&proven)
+	return display.NewProvenTrade(g.client.GetManifestFor(request.Context(), proven.Request.InputStates...), &proven)
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -28,7 +29,7 @@ type Archive interface {
 
 // CompareWarrants returns nil only if every skipped warrant equals the issued one.
 // One lookup covers all warrants of a block. The error lists the first conflicts.
-func CompareWarrants(ctx context.Context, skipped []*message.Warrant, archive Archive) error {
+func CompareWarrants(ctx context.Context, manifest *proof.Manifest, skipped []*message.Warrant, archive Archive) error {
 	var conflicts []error
 	isIssued := map[receipt.Digest]bool{}
 	for _, warrant := range skipped {
@@ -50,7 +51,7 @@ func CompareWarrants(ctx context.Context, skipped []*message.Warrant, archive Ar
 		if err != nil || len(event.Receipts) != 1 || len(event.Warrants) != 1 {
 			return errors.Join(fmt.Errorf("%w: %q", ErrUncompared, warrant.Number), err, errors.Join(conflicts...))
 		}
-		if conflict := compareWarrant(warrant, &event.Receipts[0].State, event.Warrants[0].Attributes); conflict != nil {
+		if conflict := compareWarrant(manifest, warrant, &event.Receipts[0].State, event.Warrants[0].Attributes); conflict != nil {
 			conflicts = append(conflicts, conflict)
 			if len(conflicts) == maxReportedErrors {
 				break
@@ -63,10 +64,10 @@ func CompareWarrants(ctx context.Context, skipped []*message.Warrant, archive Ar
 	return nil
 }
 
-func compareWarrant(warrant *message.Warrant, issued *receipt.State, issuedAttributes []message.Attribute) error {
+func compareWarrant(manifest *proof.Manifest, warrant *message.Warrant, issued *receipt.State, issuedAttributes []message.Attribute) error {
 	fields := [][3]string{
-		{"kind", warrant.Kind, receipt.NormalizeKind(issued.Kind)},
-		{"quantity", receipt.FormatQuantity(warrant.Quantity), receipt.FormatQuantity(issued.Backing.Total())},
+		{"kind", warrant.Kind, manifest.NormalizeKind(issued.Kind)},
+		{"quantity", manifest.FormatQuantity(warrant.Kind, warrant.Quantity), manifest.FormatQuantity(issued.Kind, issued.Backing.Total())},
 		{"owner", warrant.Owner.Address().String(), issued.Owner.Address().String()},
 		{"indivisible", strconv.FormatBool(warrant.IsIndivisible), strconv.FormatBool(issued.Terms.IsIndivisible())},
 		{"attributes", formatAttributes(warrant.Attributes), formatAttributes(issuedAttributes)},

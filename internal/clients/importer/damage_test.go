@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 func requireRefusal(t *testing.T, text, cause string) {
@@ -98,7 +99,7 @@ func TestTotalsAreExactPerKind(t *testing.T) {
 	large := message.Warrant{Kind: "tin/A", Quantity: math.MaxUint64}
 	var actual []string
 	for _, total := range ComputeTotals([]message.Warrant{large, {Kind: "gold/LGD", Quantity: 1500}, large}) {
-		actual = append(actual, fmt.Sprintf("%s %d %s", total.Kind, total.WarrantCount, total.FormatQuantity()))
+		actual = append(actual, fmt.Sprintf("%s %d %s", total.Kind, total.WarrantCount, new(proof.Manifest).FormatSum(total.Kind, total.Quantity.BigInt())))
 	}
 	if expected := "gold/LGD 1 1.5 g; tin/A 2 36893488147.41910323 t"; strings.Join(actual, "; ") != expected {
 		t.Errorf("totals are %q, expected %q", actual, expected)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/clients/spreadsheet"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -49,6 +50,8 @@ type Options struct {
 	LiteralNumbers bool
 	// Indivisible makes each row a lot that cannot be split or merged.
 	Indivisible bool
+	// Manifest has the registered kinds. Nil means that there is none.
+	Manifest *proof.Manifest
 	// ResolveOwner converts a cell of the owner column.
 	ResolveOwner func(text string) (receipt.PublicKey, error)
 	// ListOwnerNames returns the names that ResolveOwner accepts.

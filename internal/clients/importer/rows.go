@@ -10,6 +10,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/spreadsheet"
 	"github.com/tevora-clearing/tessera/internal/common/identifier"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -91,8 +92,12 @@ func (p *parser) convertRow(row *convertedRow) (err error) {
 	}
 	slices.SortFunc(warrant.Attributes, func(a, b message.Attribute) int { return strings.Compare(a.Name, b.Name) })
 	var values [columnCount]string
+	registered := p.options.Manifest.FindKind(row.Cells[p.table.RequiredIndexes[columnCommodity]])
 	for column, index := range p.table.RequiredIndexes {
 		values[column] = row.Cells[index]
+		if registered != nil && (column == columnGrade || column == columnUnit) {
+			continue
+		}
 		if identifier.Clean(values[column]) == "" {
 			return p.table.WrapCellError(index, errors.New("the cell is empty"))
 		}
@@ -105,6 +110,9 @@ func (p *parser) convertRow(row *convertedRow) (err error) {
 		return p.wrapError(columnWarrant, err)
 	}
 	row.skeleton, row.hasSkeleton = message.ComputeWarrantSkeleton(warrant.Number), true
+	if registered != nil {
+		return p.convertAmount(warrant, registered, &values)
+	}
 	warrant.Kind, err = buildKind(values[columnCommodity], values[columnGrade])
 	if err != nil {
 		return p.wrapError(columnCommodity, err)
@@ -114,6 +122,25 @@ func (p *parser) convertRow(row *convertedRow) (err error) {
 		if _, _, err := receipt.ConvertQuantity("1", values[columnUnit]); err != nil {
 			return p.wrapError(columnUnit, err)
 		}
+		return p.wrapError(columnQuantity, err)
+	}
+	return nil
+}
+
+// convertAmount sets the kind and the quantity of a row whose commodity is the registered kind.
+func (p *parser) convertAmount(warrant *message.Warrant, kind *proof.KindInfo, values *[columnCount]string) error {
+	if identifier.Clean(values[columnGrade]) != "" {
+		return p.wrapError(columnGrade, fmt.Errorf("the cell is %q, expected it to be empty, because %s has no grades", values[columnGrade], kind.Code))
+	}
+	if unit := identifier.Clean(values[columnUnit]); unit != "" && !strings.EqualFold(unit, kind.Code) {
+		return p.wrapError(columnUnit, fmt.Errorf("the cell is %q, expected %s or an empty cell", unit, kind.Code))
+	}
+	number, err := p.convention.ParseNumber(values[columnQuantity])
+	if err == nil {
+		warrant.Kind = kind.Code
+		warrant.Quantity, err = kind.ParseAmount(number)
+	}
+	if err != nil {
 		return p.wrapError(columnQuantity, err)
 	}
 	return nil

@@ -8,14 +8,13 @@ import (
 	"github.com/shopspring/decimal"
 
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // Total is the sum of a file's warrants of one kind.
 type Total struct {
 	Kind         string `json:"kind"`
 	WarrantCount int    `json:"warrant_count"`
-	// Quantity is in milligrams, and may exceed 64 bits.
+	// Quantity is in milligrams or the smallest unit of a registered kind, and may exceed 64 bits.
 	Quantity decimal.Decimal `json:"quantity"`
 }
 
@@ -27,12 +26,4 @@ func ComputeTotals(warrants []message.Warrant) []Total {
 		totals[warrant.Kind] = Total{warrant.Kind, total.WarrantCount + 1, total.Quantity.Add(decimal.NewFromUint64(warrant.Quantity))}
 	}
 	return slices.SortedFunc(maps.Values(totals), func(a, b Total) int { return strings.Compare(a.Kind, b.Kind) })
-}
-
-// FormatQuantity returns the quantity as receipt.FormatQuantity would.
-func (t Total) FormatQuantity() string {
-	if milligrams := t.Quantity.BigInt(); milligrams.IsUint64() {
-		return receipt.FormatQuantity(milligrams.Uint64())
-	}
-	return t.Quantity.Div(decimal.NewFromUint64(receipt.Tonne)).String() + " t"
 }

@@ -63,7 +63,7 @@ type ExposedReceipt struct {
 	Warrant *message.WarrantDetails `json:"warrant,omitempty"`
 }
 
-// Quantity is a sum of milligrams, which can exceed 64 bits. Its JSON form is a decimal string.
+// Quantity is a sum of milligrams, or of the smallest unit of a registered kind, which can exceed 64 bits. Its JSON form is a decimal string.
 type Quantity struct{ big.Int }
 
 // MarshalJSON implements json.Marshaler.
@@ -111,7 +111,7 @@ func MeasureExposure(ctx context.Context, c *client.Client, ledger label.LedgerI
 func MeasureExposurePart(ctx context.Context, c *client.Client, ledger label.LedgerID, controllers label.Set, cursor api.ListCursor, maxCount int,
 ) (_ Exposure, current api.ListCursor, next *api.ListCursor) {
 	part := listing.ListPart(ctx, func(window *listing.Window) listing.PartSource[*ExposedReceipt] {
-		return &exposureSource{ledgerClient: c, ledger: ledger, window: window}
+		return &exposureSource{ledgerClient: c, manifest: c.Manifest(), ledger: ledger, window: window}
 	}, controllers, cursor, maxCount)
 	exposure := Exposure{Ledger: ledger, Receipts: make([]ExposedReceipt, len(part.Values)), Failures: listFailures(part.Errors), scannedCount: controllers.Len()}
 	for index, exposed := range part.Values { // In a loop of their own, the cache misses overlap.

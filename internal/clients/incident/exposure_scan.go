@@ -26,8 +26,10 @@ const maxReplicaLag = 500 * time.Millisecond
 // exposureSource implements listing.PartSource for the receipts whose labels name ledger.
 type exposureSource struct {
 	ledgerClient
-	ledger label.LedgerID
-	window *listing.Window
+	// manifest may be nil if the kinds of the results are not used.
+	manifest *proof.Manifest
+	ledger   label.LedgerID
+	window   *listing.Window
 	// scansAllReceipts makes ScanRange ignore ledger.
 	scansAllReceipts bool
 	// spareReplicas holds, by controller, the replica that is asked last: the
@@ -52,7 +54,7 @@ func (s *exposureSource) SelectReceipt(controller label.LedgerID, view *message.
 		warrant = &message.WarrantDetails{Number: state.Terms.Warrant}
 	}
 	return &ExposedReceipt{
-		state.ID, state.Version, classifyReceipt(view, s.ledger), state.Kind, state.Backing.Total(), state.Owner, state.Owner.Address(),
+		state.ID, state.Version, classifyReceipt(view, s.ledger), s.manifest.GetDisplayKind(state), state.Backing.Total(), state.Owner, state.Owner.Address(),
 		controller, view.Status.String(), listing.ComputeSlotKey(view), listing.ComputeVariant(state), termsform.NewTerms(state.Terms), warrant,
 	}, true
 }

@@ -83,6 +83,9 @@ func Reconcile(ctx context.Context, c *client.Client) (result Reconciliation, er
 			break
 		}
 	}
+	for _, balance := range result.Balances {
+		balance.Kind = c.Manifest().GetDisplayKind(&receipt.State{Kind: balance.Kind, Backing: receipt.Backing{{Issuer: balance.Issuer}}})
+	}
 	return result, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"unicode"
 
 	"github.com/tevora-clearing/tessera/internal/clients/spreadsheet"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 var (
@@ -19,7 +20,9 @@ func isBooleanField(name string) bool {
 	return name == "fast" || name == "confirmed" || name == "allow_tainted" || name == "by_issuer" || name == "indivisible"
 }
 
-func isQuantityField(name string) bool { return name == "quantity" || name == "quantities" }
+func isQuantityField(name string) bool {
+	return name == "quantity" || name == "quantities" || name == "pay_amount"
+}
 
 // splitCell returns the values in a cell of the field name. Only a list has several.
 func splitCell(name, cell string) []string {
@@ -45,12 +48,15 @@ func (c *rowConverter) convertValue(name, value string) (string, error) {
 	switch {
 	case name == "id" || name == "warrant":
 		return value, c.table.CheckIdentifier(name, value, c.hasLiteralNumbers, "literal_numbers=true")
-	case name == "kind":
+	case name == "kind" || name == "pay_kind":
 		commodity, grade, _ := strings.Cut(value, "/")
 		return value, cmp.Or(spreadsheet.CheckMissingValue(commodity), spreadsheet.CheckMissingValue(grade))
 	case isQuantityField(name):
 		number, unit := splitQuantity(value)
 		number, err := c.convention.ParseNumber(number)
+		if _, _, unitError := receipt.ConvertQuantity("1", unit); unitError != nil {
+			number = spreadsheet.TrimFraction(number) // A spreadsheet may drop the zeros of an amount, and 1.000 would be ambiguous again.
+		}
 		return number + unit, err
 	case strings.HasSuffix(name, "ledger") || name == "trust" || name == "expected_version":
 		// Data frames write an integer column that has gaps as floats.

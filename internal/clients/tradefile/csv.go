@@ -18,7 +18,7 @@ const notePrefix = "note"
 var (
 	// columns are the fields of the JSON form, except that receipts also stands for receipt.
 	columns = strings.Fields("id op receipts from_owner to_owner from_ledger to_ledger quantities trust ledger owner kind quantity warrant " +
-		"expected_version deadline reference fast confirmed allow_tainted by_issuer indivisible holder purpose expires")
+		"expected_version deadline reference fast confirmed allow_tainted by_issuer indivisible holder purpose expires pay_kind pay_amount")
 	schema     = spreadsheet.Schema{Required: []string{"id", "op"}, ErrEncoding: errEncoding, IsTruncatable: isTruncatable, IsDataRow: isDataRow}
 	fieldNamer = strings.NewReplacer(" ", "_", "-", "_")
 	// inputPattern finds a receipt ID, or the name of a trade's output.

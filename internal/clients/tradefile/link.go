@@ -69,6 +69,7 @@ func LinkTrades(trades []*Trade, parseOwner func(string) (receipt.PublicKey, err
 	if err != nil {
 		return fmt.Errorf("%w: %w", client.ErrInvalidFile, err)
 	}
+	resolver.linkSelections(trades)
 	return nil
 }
 

@@ -31,7 +31,9 @@ type Trade struct {
 	Operation wallet.Operation
 	// Dependents may start once this trade is saved. LinkTrades sets it and DependencyCount.
 	Dependents []*Trade
-	// DependencyCount is how often this trade is among the Dependents of others.
+	// Followers select receipts, and may start once this trade has ended with any outcome.
+	Followers []*Trade
+	// DependencyCount is how often this trade is among the Dependents and Followers of others.
 	DependencyCount int
 	// Outputs are the resulting receipts. The caller sets them once the trade is saved.
 	Outputs []receipt.ID
@@ -117,6 +119,9 @@ func (t *Trade) getBuyer() string {
 
 // keepsIDs reports whether each output of t has the ID of the input at its index.
 func (t *Trade) keepsIDs() bool {
+	if terms := t.getQuantityTerms(); terms != nil && terms.Kind != "" {
+		return false
+	}
 	return t.Op != "issue" && t.Op != "merge" && t.Op != "split" && t.Op != "redeem"
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/spreadsheet"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 const (
@@ -64,10 +65,10 @@ func Parse(input io.Reader, options Options) ([]*Trade, error) {
 }
 
 // CheckFields rejects trades if one has a missing or malformed field. Its error is like that of Parse.
-func CheckFields(trades []*Trade) error {
+func CheckFields(manifest *proof.Manifest, trades []*Trade) error {
 	var errs []error
 	for index := 0; index < len(trades) && len(errs) < maxReportedErrors; index++ {
-		if err := wallet.CheckSyntax(trades[index].Operation); err != nil {
+		if err := wallet.CheckSyntax(manifest, trades[index].Operation); err != nil {
 			// The cause is not wrapped, because it would select the error code of a single request.
 			errs = append(errs, fmt.Errorf("line %d: %.512s", trades[index].Line, err.Error()))
 		}

@@ -93,7 +93,7 @@ func (w *Wallet) buildSingleOrder(ctx context.Context, operation BatchOperation,
 }
 
 func (w *Wallet) buildUnsignedBatch(ctx context.Context, operation BatchOperation, canSign signerCheck) (*Batch, error) {
-	if err := CheckSyntax(operation); err != nil {
+	if err := CheckSyntax(w.Client.Manifest(), operation); err != nil {
 		return nil, err
 	}
 	selection := operation.GetSelection()

@@ -3,22 +3,25 @@ package wallet
 import (
 	"cmp"
 	"context"
-	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // DefaultDraftDeadline leaves time to pass an order between its signers.
 const DefaultDraftDeadline = "30m"
 
 // Draft is an unsigned request that several parties sign: transfers to several
-// owners, such as a swap, a redemption, a split or a change of terms. It has exactly one of them.
+// owners, such as a swap or a delivery against payment, a redemption, a split or a change of terms. It has exactly one of them.
 type Draft struct {
 	OrderTerms
 	ToLedger  LedgerName      `json:"to_ledger"`
 	Transfers []DraftTransfer `json:"transfers"`
+	// Payments may accompany Transfers.
+	Payments []Payment `json:"payments"`
 	// Redeem is the ID of a receipt to redeem.
 	Redeem string `json:"redeem"`
 	// Split is the ID of a receipt to divide into Quantities and the remainder.
@@ -73,10 +76,10 @@ func (d *Draft) listTermChanges() []BatchOperation {
 // checkFields rejects each field that the operation of d would ignore.
 func (d *Draft) checkFields(changeCount int) error {
 	hasOrderFields := d.Trust != nil || d.Fast || d.Confirmed
-	for _, conflict := range []struct {
-		isPresent bool
-		text      string
-	}{
+	return findConflict([]fieldConflict{
+		{d.Payments != nil && (changeCount > 0 || d.Split != "" || d.Redeem != ""), "payments can accompany only transfers"},
+		{d.Payments != nil && d.Transfers == nil && (d.FromOwner != nil || d.ExpectedVersion != nil || d.FromLedger != ""), "from_owner, expected_version and from_ledger apply to transfers, and not to payments"},
+		{len(d.Payments) > receipt.MaxInputs, fmt.Sprintf("payments has %d values, limit is %d", len(d.Payments), receipt.MaxInputs)},
 		{d.Redeem != "" && (d.Transfers != nil || d.ToLedger != "" || hasOrderFields || d.AllowTainted), "redeem excludes transfers, to_ledger, trust, fast, confirmed and allow_tainted"},
 		{changeCount > 1 || changeCount == 1 && d.Split != "" || (changeCount == 1 || d.Split != "") && (d.Redeem != "" || d.Transfers != nil),
 			"expected only one of transfers, redeem, split, lock, unlock, freeze, unfreeze and reassign"},
@@ -85,12 +88,7 @@ func (d *Draft) checkFields(changeCount int) error {
 		{d.Split == "" && d.Quantities != nil, "quantities needs split"},
 		{d.Lock == nil && d.LockTerms != LockTerms{}, "holder, purpose and expires need lock"},
 		{d.Reassign == nil && d.ToOwner != "", "to_owner needs reassign"},
-	} {
-		if conflict.isPresent {
-			return newValueError(errors.New(conflict.text))
-		}
-	}
-	return nil
+	})
 }
 
 func (w *Wallet) buildTransferDraft(ctx context.Context, draft *Draft) (*client.Request, error) {
@@ -98,7 +96,7 @@ func (w *Wallet) buildTransferDraft(ctx context.Context, draft *Draft) (*client.
 	for _, item := range draft.Transfers {
 		transfer.Receipts = append(transfer.Receipts, item.Receipt)
 	}
-	resolved, err := transfer.resolveFields(ctx, w)
+	resolved, err := transfer.resolveFields(ctx, w, draft.Payments)
 	if err != nil {
 		return nil, err
 	}
@@ -115,7 +113,7 @@ func (w *Wallet) buildTransferDraft(ctx context.Context, draft *Draft) (*client.
 			return nil, err
 		}
 	}
-	return resolved.buildTransfers(w)
+	return resolved.buildTransfers(ctx, w)
 }
 
 func (w *Wallet) buildRedemptionDraft(ctx context.Context, draft *Draft) (*client.Request, error) {

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -57,7 +59,7 @@ func (i *Issue) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, e
 	if err != nil {
 		return nil, err
 	}
-	warrant, err := i.parseWarrant()
+	warrant, err := i.parseWarrant(w.getManifestForQuantity(ctx, i.Kind, i.Quantity))
 	if err != nil {
 		return nil, err
 	}
@@ -72,12 +74,13 @@ func (i *Issue) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, e
 }
 
 // parseWarrant returns the warrant without its owner.
-func (i *Issue) parseWarrant() (message.Warrant, error) {
-	quantity, err := receipt.ParseQuantity(i.Quantity)
+func (i *Issue) parseWarrant(manifest *proof.Manifest) (message.Warrant, error) {
+	kind := manifest.NormalizeKind(i.Kind)
+	quantity, err := parseQuantity(manifest, kind, i.Quantity)
 	if err != nil {
-		return message.Warrant{}, newValueError(err)
+		return message.Warrant{}, err
 	}
-	warrant := message.Warrant{Number: i.Warrant, Kind: i.Kind, Quantity: quantity, IsIndivisible: i.Indivisible}
+	warrant := message.Warrant{Number: i.Warrant, Kind: kind, Quantity: quantity, IsIndivisible: i.Indivisible}
 	for _, name := range slices.Sorted(maps.Keys(i.Attributes)) {
 		warrant.Attributes = append(warrant.Attributes, message.Attribute{Name: name, Value: i.Attributes[name]})
 	}
@@ -90,6 +93,7 @@ type Transfer struct {
 	Receipts []string   `json:"receipts"`
 	ToLedger LedgerName `json:"to_ledger"`
 	ToOwner  OwnerName  `json:"to_owner"`
+	QuantityTerms
 }
 
 // resolvedTransfer is a Transfer whose names and inputs are resolved.
@@ -98,9 +102,11 @@ type resolvedTransfer struct {
 	destination label.LedgerID
 	states      []receipt.State
 	newOwners   []receipt.PublicKey // one per state
+	payments    []client.Payment
 }
 
-func (t *Transfer) resolveFields(ctx context.Context, w *Wallet) (resolved resolvedTransfer, err error) {
+// resolveFields takes the payments of the order. With those, or with a Kind, t may have no Receipts.
+func (t *Transfer) resolveFields(ctx context.Context, w *Wallet, payments []Payment) (resolved resolvedTransfer, err error) {
 	resolved.options, err = w.parseOrderOptions(&t.OrderTerms)
 	if err != nil {
 		return resolved, err
@@ -116,6 +122,11 @@ func (t *Transfer) resolveFields(ctx context.Context, w *Wallet) (resolved resol
 			return resolved, err
 		}
 	}
+	resolved.options.IsExcluded = t.IsExcluded
+	resolved.payments, err = w.resolvePayments(ctx, payments)
+	if err != nil || len(t.Receipts) == 0 && (len(payments) > 0 || t.Kind != "") {
+		return resolved, err
+	}
 	resolved.states, err = w.findInputs(ctx, t.FromLedger, &resolved.options, t.Receipts...)
 	for _, state := range resolved.states {
 		if t.ToOwner == "" {
@@ -126,22 +137,28 @@ func (t *Transfer) resolveFields(ctx context.Context, w *Wallet) (resolved resol
 	return resolved, err
 }
 
-func (r *resolvedTransfer) buildTransfers(w *Wallet) (*client.Request, error) {
+func (r *resolvedTransfer) buildTransfers(ctx context.Context, w *Wallet) (*client.Request, error) {
 	items := make([]receipt.Item, len(r.states))
 	for index := range r.states {
 		items[index] = receipt.NewTransfer(&r.states[index], r.newOwners[index])
+	}
+	if len(r.payments) > 0 {
+		return w.Client.BuildPayments(ctx, items, r.states, r.payments, r.destination, r.options)
 	}
 	return w.Client.BuildOrder(items, r.states, r.destination, r.options)
 }
 
 // BuildRequest implements Operation.
 func (t *Transfer) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
-	resolved, err := t.resolveFields(ctx, w)
+	if err := t.checkQuantityTerms(false); err != nil {
+		return nil, err
+	}
+	resolved, err := t.resolveFields(ctx, w, t.ListPayments())
 	if err != nil {
 		return nil, err
 	}
 	resolved.options.CanSign = w.newSignerCheck()
-	request, err := resolved.buildTransfers(w)
+	request, err := resolved.buildTransfers(ctx, w)
 	if err != nil {
 		return nil, err
 	}
@@ -157,14 +174,20 @@ func (t *Transfer) signAsSellers(ctx context.Context, w *Wallet, request *client
 	return w.signOrder(ctx, request)
 }
 
-// Merge sums receipts of one kind into a new one.
+// Merge sums receipts of one kind into a new one. With a Kind, it selects the smallest of FromOwner.
 type Merge Transfer
 
 // BuildRequest implements Operation.
 func (m *Merge) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, error) {
-	resolved, err := (*Transfer)(m).resolveFields(ctx, w)
+	if err := (*Transfer)(m).checkQuantityTerms(true); err != nil {
+		return nil, err
+	}
+	resolved, err := (*Transfer)(m).resolveFields(ctx, w, nil)
 	if err != nil {
 		return nil, err
+	}
+	if m.Kind != "" {
+		return m.buildConsolidation(ctx, w, &resolved)
 	}
 	owners := slices.Compact(resolved.newOwners)
 	if len(owners) > 1 {
@@ -186,15 +209,23 @@ type Split struct {
 	ByIssuer   bool     `json:"by_issuer"`
 }
 
-func (s *Split) parseQuantities() (quantities []uint64, err error) {
+// checkQuantities is what needs no input of parseQuantities.
+func (s *Split) checkQuantities(manifest *proof.Manifest) (err error) {
 	if s.ByIssuer == (len(s.Quantities) > 0) {
-		return nil, NewInputError("a split needs either quantities or by_issuer")
+		return NewInputError("a split needs either quantities or by_issuer")
 	}
+	for _, text := range s.Quantities {
+		err = cmp.Or(err, checkQuantityOfAnyKind(manifest, text))
+	}
+	return err
+}
+
+func (s *Split) parseQuantities(manifest *proof.Manifest, kind string) (quantities []uint64, err error) {
 	quantities = make([]uint64, len(s.Quantities))
 	for index, text := range s.Quantities {
-		quantities[index], err = receipt.ParseQuantity(text)
+		quantities[index], err = parseQuantity(manifest, kind, text)
 		if err != nil {
-			return nil, newValueError(err)
+			return nil, err
 		}
 	}
 	return quantities, nil
@@ -210,9 +241,10 @@ func (s *Split) BuildRequest(ctx context.Context, w *Wallet) (*client.Request, e
 }
 
 func (s *Split) buildUnsigned(ctx context.Context, w *Wallet, canSign signerCheck) (*client.Request, error) {
-	quantities, err := s.parseQuantities()
-	if err != nil {
-		return nil, err
+	if s.checkQuantities(w.Client.Manifest()) != nil { // The amounts may be of a kind that was registered since.
+		if err := s.checkQuantities(w.Client.RefreshManifest(ctx)); err != nil {
+			return nil, err
+		}
 	}
 	options, err := w.parseOrderOptions(&s.OrderTerms)
 	if err != nil {
@@ -225,6 +257,10 @@ func (s *Split) buildUnsigned(ctx context.Context, w *Wallet, canSign signerChec
 	options.CanSign = canSign
 	if s.ByIssuer {
 		return w.Client.BuildSplitByIssuer(states[0], options)
+	}
+	quantities, err := s.parseQuantities(w.Client.GetManifestFor(ctx, states...), states[0].Kind)
+	if err != nil {
+		return nil, err
 	}
 	return w.Client.BuildSplit(states[0], quantities, options)
 }

@@ -7,34 +7,32 @@ import (
 	"strings"
 
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// CheckSyntax returns an error if a field of operation is missing or malformed. It resolves no
-// names, so its result does not depend on the state of a profile or a ledger.
-func CheckSyntax(operation Operation) error {
+// CheckSyntax returns an error if a field of operation is missing or malformed. It resolves no names, and takes
+// only the units of kinds from manifest, so its result does not depend on the state of a profile or a ledger.
+func CheckSyntax(manifest *proof.Manifest, operation Operation) error {
 	switch typed := operation.(type) {
 	case *Issue:
-		warrant, err := typed.parseWarrant()
-		warrant.Kind = receipt.NormalizeKind(warrant.Kind)
+		warrant, err := typed.parseWarrant(manifest)
 		return cmp.Or(typed.checkTerms(), requireField("ledger", string(typed.Ledger)), requireField("owner", typed.Owner),
 			err, warrant.Validate(), message.CheckNewWarrantNumber(warrant.Number))
 	case *Transfer:
-		if count := len(typed.Receipts); count == 0 || count > receipt.MaxInputs {
-			return NewInputError("receipts has %d values, expected 1 to %d", count, receipt.MaxInputs)
+		err := cmp.Or(typed.checkQuantityTerms(false), typed.checkInputs())
+		for _, payment := range typed.ListPayments() {
+			_, quantityError := payment.parseQuantity(manifest)
+			err = cmp.Or(err, quantityError)
 		}
-		if len(slices.Compact(slices.Sorted(slices.Values(typed.Receipts)))) < len(typed.Receipts) {
-			return NewInputError("receipts has a repeated value")
-		}
-		return cmp.Or(typed.checkOrderTerms(len(typed.Receipts)), requireField("to_ledger", string(typed.ToLedger)))
+		return err
 	case *Merge:
 		if len(typed.Receipts) == 1 {
 			return NewInputError("receipts has 1 value, expected at least 2 for a merge")
 		}
-		return CheckSyntax((*Transfer)(typed))
+		return cmp.Or((*Transfer)(typed).checkQuantityTerms(true), (*Transfer)(typed).checkInputs())
 	case *Split:
-		_, err := typed.parseQuantities()
-		return cmp.Or(err, typed.checkOrderTerms(1))
+		return cmp.Or(typed.checkQuantities(manifest), typed.checkOrderTerms(1))
 	case *Redeem:
 		return cmp.Or(typed.checkTerms(), typed.checkPreconditions(1))
 	case *Endorse:
@@ -50,6 +48,16 @@ func CheckSyntax(operation Operation) error {
 		return typed.GetSelection().checkSelection()
 	}
 	return fmt.Errorf("operation has type %T, which has no syntax check", operation)
+}
+
+func (t *Transfer) checkInputs() error {
+	if count := len(t.Receipts); count == 0 && t.Kind == "" || count > receipt.MaxInputs {
+		return NewInputError("receipts has %d values, expected 1 to %d", count, receipt.MaxInputs)
+	}
+	if len(slices.Compact(slices.Sorted(slices.Values(t.Receipts)))) < len(t.Receipts) {
+		return NewInputError("receipts has a repeated value")
+	}
+	return cmp.Or(t.checkOrderTerms(len(t.Receipts)), requireField("to_ledger", string(t.ToLedger)))
 }
 
 func requireField(name, value string) error {

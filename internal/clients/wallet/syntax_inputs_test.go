@@ -19,7 +19,7 @@ func TestCheckSyntaxRejectsMalformedInputLists(t *testing.T) {
 		case *Merge:
 			typed.ToLedger = "0"
 		}
-		err := CheckSyntax(test.operation)
+		err := CheckSyntax(nil, test.operation)
 		if (err == nil) != test.isValid {
 			t.Errorf("error for %+v is %v, but isValid is %t", test.operation, err, test.isValid)
 		}

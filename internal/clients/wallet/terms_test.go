@@ -29,7 +29,7 @@ func TestEmptyExpiryIsRejected(t *testing.T) {
 
 func TestBlankReferenceOfAFreezeIsRejected(t *testing.T) {
 	freeze := Freeze{Selection{Terms: Terms{Reference: " "}, Receipts: []string{receipt.ID{1}.String()}}}
-	if err := CheckSyntax(&freeze); err == nil || !strings.Contains(err.Error(), "reference") {
+	if err := CheckSyntax(nil, &freeze); err == nil || !strings.Contains(err.Error(), "reference") {
 		t.Errorf("error is %v, expected one that names the reference", err)
 	}
 }

@@ -84,7 +84,7 @@ func (s *script) replaceKey(a *arguments) {
 func (s *script) printHoldings(a *arguments) {
 	id := a.getLedger("ledger")
 	for _, name := range a.values {
-		ids := s.nodes[id].ListOwnedIDs(s.getOwner(name), a.getBool("as-holder"), api.IDWindow{}, 0, math.MaxUint32).Keys
+		ids := s.nodes[id].ListOwnedIDs(&api.HoldingsQuery{OwnerAccess: api.OwnerAccess{Owner: s.getOwner(name)}, AsHolder: a.getBool("as-holder")}, 0, math.MaxUint32).Keys
 		var names []string
 		for key := range slices.Chunk(ids, len(receipt.ID{})) {
 			names = append(names, s.names[receipt.ID(key)])

@@ -37,7 +37,7 @@ func (s *Service) handleHoldings(q request, parameters api.HoldingsQuery) (respo
 	}
 	slotCount := parameters.Window.HoldingsRangeSlots()
 	start := uint64(parameters.RangeIndex) * slotCount
-	owned := s.config.Ledger.ListOwnedIDs(parameters.Owner, parameters.AsHolder, parameters.Window, start, start+slotCount)
+	owned := s.config.Ledger.ListOwnedIDs(&parameters, start, start+slotCount)
 	q.meter.addWork(int(slotCount/api.HoldingsRangeSize), holdingsRangeCost)
 	q.meter.addWork(owned.KeyCount-owned.RecordCount, keyCost)
 	q.meter.addWork(owned.RecordCount, recordCost)

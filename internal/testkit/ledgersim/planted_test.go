@@ -17,6 +17,7 @@ const (
 	rulesDirectory     = "../../replica/ledger/"
 	clientRules        = "../../clients/tracking/commit.go"
 	authorizationRules = "../../../receipt/authorization.go"
+	kindChecks         = "../../../proof/kinds.go"
 	termsChecks        = "../../../proof/terms.go"
 )
 
@@ -74,6 +75,14 @@ var termsBugs = []plantedBug{
 	{"reclaim_drops_terms", "required signers", "../../common/reclaim/replacement.go", " Terms: stranded.Terms,", ""},
 }
 
+// kindBugs let cash have an issuer that is not permitted, or several.
+var kindBugs = []plantedBug{
+	{"any_ledger_issues_cash", soundness.KindsEnforced, kindChecks, "info.Code == kind && info.Issuers.Contains(ledger)", "true"},
+	{"destination_accepts_any_issuer", soundness.KindsEnforced, kindChecks, "!backing.Issuers().IsSubsetOf(info.Issuers)", "false"},
+	{"issuers_are_merged", soundness.KindsEnforced, kindChecks, "case len(backing) > 1:", "case false:"},
+	{"issuer_trusts_destination", soundness.KindsEnforced, rulesDirectory + "issuer/step.go", "r.Manifest.CheckKind(output.Kind, r.mergedBacking) != message.ReasonNone", "false"},
+}
+
 // accountBugs let fewer members than the threshold act for an account.
 var accountBugs = []plantedBug{
 	{"one_member_suffices", soundness.ConditionsEnforced, rulesDirectory + "signature_batch.go", "b.valid[use.start:use.end]", "b.valid[use.start:use.start+1]"},
@@ -107,6 +116,11 @@ func TestPlantedBugs(t *testing.T) {
 	for _, bug := range termsBugs {
 		converted := bug.convert("-run", "^TestTermsSeeds$", "-seeds", "30000", "-expected-failure", string(bug.violates))
 		converted.Name = "terms_" + bug.name
+		bugs = append(bugs, converted)
+	}
+	for _, bug := range kindBugs {
+		converted := bug.convert("-run", "^TestKindSeeds$", "-seeds", "30000", "-expected-failure", string(bug.violates))
+		converted.Name = "kind_" + bug.name
 		bugs = append(bugs, converted)
 	}
 	for _, bug := range accountBugs {

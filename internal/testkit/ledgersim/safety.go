@@ -103,6 +103,7 @@ func (w *world) observeStoredStates(id label.LedgerID, order *knownOrder, event 
 	}
 	for index := range event.Receipts {
 		state := &event.Receipts[index].State
+		w.requireNoError(w.genuineness.CheckKind(state))
 		digest := state.Digest()
 		if _, found := w.controllers[digest]; found {
 			w.requireNoError(soundness.CausalReads.Errorf("ledger %d has stored version %d of receipt %v again", id, state.Version, state.ID))

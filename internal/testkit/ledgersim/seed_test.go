@@ -55,6 +55,15 @@ func TestAccountSeeds(t *testing.T) {
 	}
 }
 
+func TestKindSeeds(t *testing.T) {
+	coverage := runSeedsFrom(t, sim.FirstKindSeed+*firstSeed)
+	for _, name := range []string{"reason.issuer_not_permitted", "reason.mixed_issuers"} {
+		if coverage[name] == 0 && !t.Failed() {
+			t.Errorf("the coverage of %s is 0", name)
+		}
+	}
+}
+
 func runSeedsFrom(t *testing.T, first uint64) sim.Coverage {
 	pattern := regexp.MustCompile(*expectedFailure)
 	runSeed := func(seed uint64, trace io.Writer) (sim.Coverage, error) {

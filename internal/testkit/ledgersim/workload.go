@@ -46,11 +46,14 @@ func (w *world) issueReceipts() {
 		request := message.Request{Kind: message.RequestIssue}
 		for index := range receiptsPerIssuer {
 			quantity := uint64(1<<unitsPerReceipt-1) << (index * unitsPerReceipt)
-			request.Warrants = append(request.Warrants, message.Warrant{Number: fmt.Sprint(index), Kind: "copper/A", Quantity: quantity, Owner: sim.Owner(0), IsIndivisible: w.hasTerms && index == 0})
+			request.Warrants = append(request.Warrants, message.Warrant{Number: fmt.Sprint(index), Kind: sim.SelectKind(w.hasKinds, issuer), Quantity: quantity, Owner: sim.Owner(0), IsIndivisible: w.hasTerms && index == 0})
 		}
 		requestID := w.completeRequest(issuer, &request)
 		w.genuineness.RecordIssue(request.ComputeIssuedStates(requestID))
 		w.runRequestBlock(issuer, &request)
+		if w.hasKinds && issuer >= sim.CashIssuerCount {
+			w.submitRequest(issuer, message.Request{Kind: message.RequestIssue, Warrants: []message.Warrant{{Number: "cash", Kind: sim.CashKind, Quantity: allUnits + 1, Owner: sim.Owner(0)}}})
+		}
 	}
 }
 
@@ -123,7 +126,7 @@ func (w *world) buildOwnersOrder(first receipt.State) (receipt.Order, []receipt.
 
 // drawItem consumes a prefix of states.
 func (w *world) drawItem(states []receipt.State) receipt.Item {
-	if len(states) > 1 && w.drawPercent(20) {
+	if len(states) > 1 && (w.drawPercent(20) || w.hasKinds && w.drawPercent(30)) {
 		return receipt.NewMerge(states[:2+w.random.IntN(len(states)-1)], w.drawOwner())
 	}
 	first := states[0].Backing[0]

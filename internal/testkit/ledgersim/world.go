@@ -55,6 +55,8 @@ type world struct {
 	hasTerms bool
 	// hasAccounts adds owners and holders that are accounts, and requests that lack their thresholds.
 	hasAccounts bool
+	// hasKinds makes some ledgers issue cash, and the others try to.
+	hasKinds bool
 	observations
 }
 
@@ -71,10 +73,11 @@ func convertPanic(cause any) violation {
 
 // RunSeed runs the schedule of seed, which has seed modulo 3 dishonest ledgers, and crashes
 // or retires up to three ledgers at random steps. An odd seed executes every block in partitions.
-// Receipts get terms from sim.FirstTermsSeed on, and accounts from sim.FirstAccountSeed on. trace may be nil.
+// Receipts get terms from sim.FirstTermsSeed on, accounts from sim.FirstAccountSeed on, and cash from sim.FirstKindSeed on. trace may be nil.
 func RunSeed(seed uint64, trace io.Writer) (sim.Coverage, error) {
 	return runWorld(seed, trace, func(w *world) {
 		w.minParallelBytes, w.hasTerms, w.hasAccounts = int(seed%2), seed >= sim.FirstTermsSeed, seed >= sim.FirstAccountSeed
+		w.hasKinds = seed >= sim.FirstKindSeed
 		w.runRandomSchedule(int(seed % 3))
 	})
 }
@@ -131,6 +134,9 @@ func (w *world) createNodes(policies []proof.Policies, memoryBytes, workBytes in
 		info := &w.manifest.Ledgers[id]
 		info.OperatorKey = sim.OperatorSigner(id).PublicKey()
 		info.Policies = policies[id]
+	}
+	if w.hasKinds {
+		sim.RegisterCash(w.manifest)
 	}
 	w.manifest.Sign(prooftest.Authority)
 	genesis := w.createGenesis()

@@ -35,7 +35,7 @@ func (s *Simulation) submitIssue(ledger label.LedgerID, count int) *Call {
 	request := message.Request{Kind: message.RequestIssue, Ledger: ledger}
 	for index := range count {
 		request.Warrants = append(request.Warrants, message.Warrant{
-			Number: fmt.Sprint(len(s.Client.calls), "-", index), Kind: "copper/A", Quantity: 25 * receipt.Tonne, Owner: Owner(0),
+			Number: fmt.Sprint(len(s.Client.calls), "-", index), Kind: SelectKind(s.options.HasKinds, ledger), Quantity: 25 * receipt.Tonne, Owner: Owner(0),
 			IsIndivisible: s.options.HasTerms && index%4 == 0,
 		})
 	}

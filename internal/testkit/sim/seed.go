@@ -103,6 +103,7 @@ func drawOptions(seed uint64) Options {
 	options := DefaultOptions(seed)
 	options.HasTerms = seed%FirstPartialCheckSeed >= FirstTermsSeed
 	options.HasAccounts = seed%FirstPartialCheckSeed >= FirstAccountSeed
+	options.HasKinds = seed%FirstPartialCheckSeed >= FirstKindSeed
 	if seed >= FirstLargeBlockSeed {
 		// With the higher threshold, blocks that run in stages alternate with blocks that do not.
 		options.Replica.Consensus.LargeBlockBytes = []int{1, 1, 1 << 10}[seed%3]

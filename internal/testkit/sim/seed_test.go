@@ -82,6 +82,12 @@ func TestTermsSeeds(t *testing.T) {
 	}
 }
 
+func TestKindSeeds(t *testing.T) {
+	for _, runSeed := range []func(uint64, io.Writer) (Coverage, error){RunSeed, RunDishonestSeed} {
+		runAndReportSeeds(t, func(seed uint64, trace io.Writer) (Coverage, error) { return runSeed(FirstKindSeed+seed, trace) }, *accountSeedCount)
+	}
+}
+
 func TestAccountSeeds(t *testing.T) {
 	for _, runSeed := range []func(uint64, io.Writer) (Coverage, error){RunSeed, RunDishonestSeed} {
 		runAndReportSeeds(t, func(seed uint64, trace io.Writer) (Coverage, error) { return runSeed(FirstAccountSeed+seed, trace) }, *accountSeedCount)

@@ -39,6 +39,8 @@ type Options struct {
 	HasTerms bool
 	// HasAccounts adds owners and holders that are accounts.
 	HasAccounts bool
+	// HasKinds makes some ledgers issue cash.
+	HasKinds    bool
 	Seed        uint64
 	LedgerCount int
 	// Policies are by ledger. Ledgers beyond it have the zero value.
@@ -139,6 +141,9 @@ func New(options Options) *Simulation {
 	}
 	if options.HasTerms {
 		s.Manifest.NoticePeriodSeconds = NoticePeriodSeconds
+	}
+	if options.HasKinds {
+		RegisterCash(s.Manifest)
 	}
 	s.Manifest.Sign(AuthoritySigner())
 	s.Client, s.outcomes = newClient(s), soundness.NewOrderChecker(s.Manifest.Network)

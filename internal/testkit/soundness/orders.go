@@ -35,6 +35,8 @@ const (
 	OrdersFinish Invariant = "orders_finish"
 	// TermsEnforced is not in the model either, whose receipts have no terms.
 	TermsEnforced Invariant = "terms_enforced"
+	// KindsEnforced concerns the issuers of registered kinds.
+	KindsEnforced Invariant = "kinds_enforced"
 )
 
 // Errorf returns an ErrViolation that names i.
@@ -223,6 +225,8 @@ func (c *OrderChecker) recordRegistration(issuer label.LedgerID, record *orderRe
 		return ConditionsEnforced.Errorf("ledger %d has registered %v, which its owners have not signed", issuer, record)
 	case !c.isAuthorizedAt(issuer, record, now):
 		return TermsEnforced.Errorf("ledger %d has registered %v, which lacks a required signer", issuer, record)
+	case c.mergesCash(issuer, record.order, record.inputs):
+		return KindsEnforced.Errorf("ledger %d has registered %v, which merges its cash with that of another issuer", issuer, record)
 	case record.declinedBy.Subtract(record.repeatedTo).Contains(issuer) && record.hasValidHeader():
 		return ConditionsEnforced.Errorf("ledger %d has declined and registered %v", issuer, record)
 	}

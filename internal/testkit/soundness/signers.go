@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -14,12 +15,18 @@ type signerRules struct {
 	// keys has every key that each holder has had.
 	keys         map[proof.KeyHolder][]receipt.PublicKey
 	noticePeriod time.Duration
+	// kindIssuers has the permitted issuers of each registered kind.
+	kindIssuers map[string]label.Set
 }
 
 // RecordManifest must precede the orders that the keys of manifest sign.
 func (r *signerRules) RecordManifest(manifest *proof.Manifest) {
 	if r.keys == nil {
 		r.keys, r.noticePeriod = map[proof.KeyHolder][]receipt.PublicKey{}, manifest.GetNoticePeriod()
+	}
+	r.kindIssuers = map[string]label.Set{}
+	for _, kind := range manifest.Kinds {
+		r.kindIssuers[kind.Code] = kind.Issuers
 	}
 	for holder := proof.AuthorityHolder; int(holder) < len(manifest.Ledgers); holder++ {
 		r.keys[holder] = append(r.keys[holder], manifest.ListKeys(holder)...)

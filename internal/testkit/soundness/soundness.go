@@ -139,6 +139,7 @@ func (c *Checker) CheckSafety(honest Ledgers) error {
 		}
 	}
 	return errors.Join(
+		c.checkKinds(honest),
 		c.checkBacking(honest, "with honest labels", func(view *message.ReceiptView) bool { return view.Label.Ledgers().IsSubsetOf(honestIDs) }),
 		c.checkBacking(honest, "that are confirmed", func(view *message.ReceiptView) bool {
 			return view.Confirmed && (view.Status == message.StatusActive || honestIDs.Contains(view.MovedTo))

@@ -36,7 +36,7 @@ function sumByKind(classTotals) {
 function createRows(page) {
   return page.receipts.map((receipt) => [
     groupBadges(createCopyLink(receipt, listFaultyLedgers().includes(page.ledger)), ...createTermsBadges(receipt)),
-    formatQuantity(receipt.quantity),
+    formatQuantity(receipt.quantity, receipt.kind),
     receipt.kind,
     formatOwner(receipt.owner_address),
     formatLedger(receipt.controller),
@@ -48,7 +48,7 @@ function createRows(page) {
 function renderTotals({ totals_by_kind: totals = [] }) {
   const classRows = totals.map((total) => [
     total.kind,
-    formatQuantity(total.quantity),
+    formatQuantity(total.quantity, total.kind),
     formatReceiptCount(total.receipt_count),
     CLASS_DESCRIPTIONS[total.class] ?? total.class,
   ]);

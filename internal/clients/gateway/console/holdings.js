@@ -41,7 +41,9 @@ function createTotalBadges(total) {
     [total.frozen_quantity, "frozen", "bad"],
     [total.locked_quantity, "locked", "warning"],
   ].filter(([quantity]) => quantity !== "0");
-  return groupBadges(...parts.map(([quantity, text, severity]) => createBadge(`${formatQuantity(quantity)} ${text}`, severity)));
+  return groupBadges(
+    ...parts.map(([quantity, text, severity]) => createBadge(`${formatQuantity(quantity, total.kind)} ${text}`, severity)),
+  );
 }
 
 /** @param {HoldingsPage} page */

@@ -12,8 +12,11 @@ export let keyNames = new Map();
 /** The gateway's accounts, by address. @type {Map<string, Account>} */
 export let accountsByAddress = new Map();
 
+/** The decimals of the registered kinds. @type {Map<string, number>} */
+let decimalsByKind = new Map();
+
 export async function loadNames() {
-  /** @type {{network: string, notice_period_seconds: number, ledgers: {operator: string}[]}} */
+  /** @type {{network: string, notice_period_seconds: number, ledgers: {operator: string}[], kinds: {kind: string, decimals: number}[]}} */
   const network = await fetchResource(["network"]);
   /** @type {{keys: {name: string, address: string}[]}} */
   const { keys } = await fetchResource(["keys"], { limit: "10000" });
@@ -21,6 +24,7 @@ export async function loadNames() {
   const { accounts } = await fetchResource(["accounts"], { limit: "10000" });
   networkId = network.network;
   noticePeriodMs = network.notice_period_seconds * 1000;
+  decimalsByKind = new Map(network.kinds.map(({ kind, decimals }) => [kind, decimals]));
   operatorNames = network.ledgers.map((ledger) => ledger.operator);
   keyNames = new Map([...accounts, ...keys].map((key) => [key.address, key.name]));
   accountsByAddress = new Map(accounts.map((account) => [account.address, account]));
@@ -57,10 +61,27 @@ export function formatReceiptCount(count) {
 }
 
 /**
- * Formats a decimal string exactly, in the largest metric unit that it reaches.
- * @param {string} milligrams
+ * Formats a decimal string exactly, in the unit of its kind.
+ * @param {string} quantity @param {string} [kind]
  */
-export function formatQuantity(milligrams) {
+export function formatQuantity(quantity, kind = "") {
+  const decimals = decimalsByKind.get(kind);
+  if (decimals === undefined) {
+    // A code that was registered after the page loaded must not be shown as a mass.
+    return /^(invalid:)?[A-Z][A-Z0-9]{2,11}$/.test(kind) ? `${formatNumber(BigInt(quantity))} units` : formatMass(quantity);
+  }
+  const digits = quantity.padStart(decimals + 1, "0");
+  const pointIndex = digits.length - decimals;
+  return `${formatNumber(BigInt(digits.slice(0, pointIndex)))}${decimals > 0 ? `.${digits.slice(pointIndex)}` : ""} ${kind}`;
+}
+
+/** Adds the kind to formatQuantity, unless the unit names it. @param {string} quantity @param {string} kind */
+export function describeQuantity(quantity, kind) {
+  return decimalsByKind.has(kind) ? formatQuantity(quantity, kind) : `${formatQuantity(quantity, kind)} of ${kind}`;
+}
+
+/** Uses the largest metric unit that the mass reaches. @param {string} milligrams */
+function formatMass(milligrams) {
   const unitIndex = Math.min(Math.floor((milligrams.length - 1) / 3), 3);
   const pointIndex = milligrams.length - 3 * unitIndex;
   const fraction = milligrams.slice(pointIndex).replace(/0+$/, "");

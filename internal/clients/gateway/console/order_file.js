@@ -12,11 +12,11 @@ import {
   groupBadges,
 } from "./elements.js";
 import { createErrorNotice } from "./errors.js";
-import { formatLedger, formatLedgers, formatOwner, formatQuantity } from "./names.js";
+import { describeQuantity, formatLedger, formatLedgers, formatOwner } from "./names.js";
 import { createTable } from "./tables.js";
 import { createTermsBadges } from "./terms.js";
 
-const STATE_COLUMNS = ["Item", "Receipt", "Metal", "Owner", "Ledger", "Terms"];
+const STATE_COLUMNS = ["Item", "Receipt", "Quantity", "Owner", "Ledger", "Terms"];
 
 /** @param {OrderState} state @returns {Content} */
 function describeTerms(state) {
@@ -37,7 +37,7 @@ function createStateSection(title, items, side) {
     item[side].map((state) => [
       `${index + 1}: ${item.change ?? item.type}`,
       createIdLink("receipt", state.id),
-      state.backing.map((share) => `${formatQuantity(share.quantity)} of ${state.kind} at ${formatLedger(share.issuer)}`).join("\n"),
+      state.backing.map((share) => `${describeQuantity(share.quantity, state.kind)} at ${formatLedger(share.issuer)}`).join("\n"),
       formatOwner(state.owner_address),
       formatLedger(state.controller),
       describeTerms(state),
@@ -53,6 +53,11 @@ function renderOrder({ order, signers }) {
     role,
     signed ? createBadge("signed", "good") : createBadge("missing", "warning"),
   ]);
+  const netRows = order.net_changes.map(({ owner_address, kind, quantity }) => [
+    formatOwner(owner_address),
+    quantity.startsWith("-") ? "out" : "in",
+    describeQuantity(quantity.replace("-", ""), kind),
+  ]);
   const fields = createFieldList([
     ["ID", createIdLink("order", order.order_id)],
     ["Reference", order.reference],
@@ -66,6 +71,7 @@ function renderOrder({ order, signers }) {
     order.earlier_release ? createNotice("An earlier release created this order, so no ledger accepts it.", "bad") : "",
     order.controller_unverified ? createNotice("Unverified: a ledger did not answer the search for the inputs.", "warning") : "",
     createSection("Order", fields),
+    netRows.length > 0 ? createSection("Net effect", createTable(["Owner", "Direction", "Quantity"], netRows)) : "",
     createStateSection("Before", order.items, "inputs"),
     createStateSection("After", order.items, "outputs"),
     createSection("Signers", createTable(["Key", "Role", "Signature"], signerRows)),

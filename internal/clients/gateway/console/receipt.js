@@ -5,7 +5,7 @@ import { createElement, createFieldList, createHint, createIdLink, createNotice,
 import { describeOutage, listFailures } from "./errors.js";
 import { isSuspect } from "./faults.js";
 import { createHistorySection, fetchHistory } from "./history.js";
-import { formatLedger, formatLedgers, formatOwner, formatQuantity } from "./names.js";
+import { describeQuantity, formatLedger, formatLedgers, formatOwner, formatQuantity } from "./names.js";
 import { createReceiptRow, createStatusBadges } from "./receipt_row.js";
 import { createSharesSection, UNREPLACED_METAL } from "./retirement.js";
 import { createWarrantMatches } from "./search.js";
@@ -43,7 +43,7 @@ function createDetailsSection({ receipt, ledger, slotKey = receipt.id }, state) 
     ["Version", String(receipt.version)],
   ];
   if (state.controller !== null) {
-    const backing = state.backing.map((share) => `${formatQuantity(share.quantity)} at ${formatLedger(share.issuer)}`);
+    const backing = state.backing.map((share) => `${formatQuantity(share.quantity, state.kind)} at ${formatLedger(share.issuer)}`);
     if (state === receipt || (state.version === receipt.version && !hasEndedAtRetiredLedger(receipt))) {
       fields.push(
         [state === receipt ? "Owner" : "Last owner", formatOwner(state.owner_address)],
@@ -94,7 +94,7 @@ function createSearchNotice({
 
 /** @param {Copy} copy @param {Receipt} state @returns {Content[]} */
 function renderSummary({ receipt, ledger, slotKey, hasOtherCopy, isSubstitute }, state) {
-  const title = state.controller === null ? "Receipt" : `${formatQuantity(state.quantity)} of ${state.kind}`;
+  const title = state.controller === null ? "Receipt" : describeQuantity(state.quantity, state.kind);
   const { status } = receipt;
   return [
     createElement("h1", {}, title, createStatusBadges(receipt)),

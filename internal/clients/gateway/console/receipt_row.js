@@ -20,7 +20,7 @@ export function createStatusBadges(receipt) {
 /** The columns that need the receipt's state. @type {Record<string, (state: Receipt) => string>} */
 const STATE_FORMATTERS = {
   Kind: (state) => state.kind,
-  Quantity: (state) => formatQuantity(state.quantity),
+  Quantity: (state) => formatQuantity(state.quantity, state.kind),
   Owner: (state) => formatOwner(state.owner_address),
   Controller: (state) => (state.controller === null ? "" : formatLedger(state.controller)),
   "Must trust": (state) => (state.controller === null ? "" : summarizeLedgers(state.label.ledgers)),

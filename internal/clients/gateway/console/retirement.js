@@ -15,9 +15,9 @@ const SHARE_STATUSES = {
 /** Says which issuers' metal a retirement has replaced. @param {Receipt} receipt @returns {Content} */
 export function createSharesSection({ shares = [] }) {
   if (shares.length === 0) return "";
-  const rows = shares.map(({ issuer, quantity, status, replacement }) => [
+  const rows = shares.map(({ issuer, quantity, kind, status, replacement }) => [
     formatLedger(issuer),
-    formatQuantity(quantity),
+    formatQuantity(quantity, kind),
     SHARE_STATUSES[status],
     replacement ? createIdLink("receipt", replacement) : "",
   ]);

@@ -40,7 +40,7 @@ export function createTotals(totals, createDetail) {
       "li",
       {},
       createElement("span", {}, total.kind),
-      createElement("strong", {}, formatQuantity(total.quantity)),
+      createElement("strong", {}, formatQuantity(total.quantity, total.kind)),
       createElement("span", { className: "muted" }, formatReceiptCount(total.receipt_count)),
       createDetail(total),
     ),

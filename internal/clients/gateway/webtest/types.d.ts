@@ -61,6 +61,7 @@ interface DescribedOrder {
     mode: string;
     trusted: number[];
     allow_tainted: boolean;
+    net_changes: { owner_address: string; kind: string; quantity: string }[];
     earlier_release?: boolean;
     controller_unverified?: boolean;
     items: OrderItem[];
@@ -123,6 +124,7 @@ interface Page {
 }
 
 interface RetiredShare {
+  kind?: string;
   issuer: number;
   quantity: string;
   status: "replaced" | "issuer_retired" | "not_replaced" | "unknown";

@@ -29,6 +29,9 @@ func (r *Rules) maybeSettleOrder(order *waitingOrder, arrived *block.Message) (i
 	if !isValid {
 		return false, message.ReasonInvalidItem
 	}
+	if reason, _ := r.Manifest.CheckOutputKinds(s.getOrder(), s.states, s.outputs); reason != message.ReasonNone {
+		return false, reason
+	}
 	if len(s.inputs) > 1 || len(s.records) > 1 {
 		r.prefetchSlots(s)
 	}

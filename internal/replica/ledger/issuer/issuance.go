@@ -44,6 +44,10 @@ func (r *Rules) HandleIssue(id receipt.OrderID, issuance *Issuance) {
 		r.RejectRequest(id, message.ReasonWarrantsNotMigrated)
 		return
 	}
+	if slices.ContainsFunc(issuance.warrants, func(warrant message.Warrant) bool { return !r.Manifest.MayIssue(r.ID, warrant.Kind) }) {
+		r.RejectRequest(id, message.ReasonIssuerNotPermitted)
+		return
+	}
 	for index := range issuance.states {
 		r.PrefetchArrival(&issuance.states[index].ID)
 		r.warrants.normalized.PrefetchAbsent(issuance.hashes[index].normalized[:warrantKeySize])

@@ -175,6 +175,8 @@ func (r *Rules) completeMergeStep(export *block.Message, source *transition.Step
 		s.isDeclined, s.hasInvalidItem = true, true
 		return
 	}
+	// The destination checks this too, but it may be dishonest, or lack the registration.
+	s.isDeclined = s.isDeclined || r.Manifest.CheckKind(output.Kind, r.mergedBacking) != message.ReasonNone
 	output.ID, output.Version, output.Terms = source.Item.DeriveOutputID(export.OrderID, &export.Order.Header, receipt.Position{Item: source.Position.Item}), 0, nil
 	output.Owner, output.Controller, output.Origin = source.Item.Owner, s.holder, export.OrderID.Origin()
 	s.outputs = output.AppendTo(s.outputs)

@@ -127,9 +127,10 @@ type OwnedIDs struct {
 	KeyCount, RecordCount int
 }
 
-// ListOwnedIDs returns the keys of the live receipts in window that owner owns or, if isHolder,
-// that are locked to it, in the table slots from start up to end.
-func (v *View) ListOwnedIDs(owner receipt.PublicKey, isHolder bool, window api.IDWindow, start, end uint64) (owned OwnedIDs) {
+// ListOwnedIDs returns the keys of the live receipts that query selects,
+// in the table slots from start up to end.
+func (v *View) ListOwnedIDs(query *api.HoldingsQuery, start, end uint64) (owned OwnedIDs) {
+	owner, isHolder, window := query.Owner, query.AsHolder, query.Window
 	selectsKey := func(key []byte) bool {
 		isSelected := mayBeInWindow(window, key)
 		if isSelected {
@@ -151,7 +152,8 @@ func (v *View) ListOwnedIDs(owner receipt.PublicKey, isHolder bool, window api.I
 	}
 	owned.IsLastRange, owned.KeyCount = v.state.Receipts.Heads.ScanMatching(start, end, summary, mask, selectsKey, summarize, func(key, head []byte) {
 		v.state.DecodeRecord(key, head, &v.buffer)
-		if found := &v.buffer.State; window.Contains(found.ID) && (isHolder && found.Terms.IsLockedTo(owner) || !isHolder && found.Owner == owner) {
+		if found := &v.buffer.State; window.Contains(found.ID) && (isHolder && found.Terms.IsLockedTo(owner) || !isHolder && found.Owner == owner) &&
+			query.SelectsState(found.Kind, found.Owner) {
 			owned.Keys = append(owned.Keys, key...)
 		}
 	})

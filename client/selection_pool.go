@@ -1,0 +1,126 @@
+package client
+
+import (
+	"fmt"
+	"math/big"
+	"strings"
+	"time"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+// exclusion is why a listed receipt is not a candidate.
+type exclusion int
+
+const (
+	excludedNone exclusion = iota
+	excludedInvalid
+	excludedSuspect
+	excludedUntrusted
+	excludedFrozen
+	excludedLocked
+	excludedExpired
+	excludedNamed
+	excludedBusy
+	exclusionCount
+)
+
+var exclusionTexts = [exclusionCount]string{
+	excludedSuspect: "tainted or disputed", excludedUntrusted: "outside the trusted ledgers", excludedFrozen: "frozen",
+	excludedLocked: "locked, which only its holder can select", excludedExpired: "under an expired lock",
+	excludedNamed: "named by its ID elsewhere", excludedBusy: "in an open order or not yet confirmed",
+}
+
+// candidatePool holds the listed receipts of one Source.
+type candidatePool struct {
+	manifest *proof.Manifest
+	source   *Source
+	options  *Options
+	// isReserved reports whether another order of the client has selected the state.
+	isReserved func(*receipt.State) bool
+	// isListed has the IDs of the candidates and of the order's other inputs.
+	isListed   map[receipt.ID]bool
+	candidates []candidate
+	excluded   [exclusionCount]big.Int
+	// busyIDs are those with excludedBusy.
+	busyIDs     []receipt.ID
+	unavailable label.Set
+	// isComplete is set once the pool has the last part of the list.
+	isComplete bool
+}
+
+func (s *selector) newPool(source *Source) *candidatePool {
+	pool := &candidatePool{manifest: s.client.Manifest(), source: source, options: &s.options, isReserved: s.client.reservations.isReserved, isListed: map[receipt.ID]bool{}}
+	for index := range s.states {
+		pool.isListed[s.states[index].ID] = true
+	}
+	return pool
+}
+
+func (p *candidatePool) addViews(views []*message.ReceiptView) {
+	now := receipt.NewTimestamp(time.Now())
+	var quantity big.Int
+	for _, view := range views {
+		state := &view.State
+		cause := p.classifyView(view, now)
+		if cause == excludedNone {
+			p.isListed[state.ID] = true
+			p.candidates = append(p.candidates, candidate{state, state.Backing.Total(), !state.Terms.IsIndivisible() && !p.source.hasHolder()})
+			continue
+		}
+		p.excluded[cause].Add(&p.excluded[cause], quantity.SetUint64(state.Backing.Total()))
+		if cause == excludedBusy {
+			p.busyIDs = append(p.busyIDs, state.ID)
+		}
+	}
+}
+
+func (p *candidatePool) classifyView(view *message.ReceiptView, now receipt.Timestamp) exclusion {
+	state := &view.State
+	isLocked := state.Terms.HasLock() && !state.Terms.Lock.IsExpired(now)
+	switch {
+	case p.manifest.GetDisplayKind(state) != p.source.Kind:
+		return excludedInvalid
+	case !view.TaintedBy.IsEmpty() || !view.Label.DisputedBy.IsEmpty():
+		return excludedSuspect
+	case !p.options.Trusted.IsEmpty() && !view.Label.Ledgers().IsSubsetOf(p.options.Trusted):
+		return excludedUntrusted
+	case state.Terms.HasFreeze():
+		return excludedFrozen
+	case isLocked && !p.source.hasHolder():
+		return excludedLocked
+	case !isLocked && p.source.hasHolder():
+		return excludedExpired
+	case p.isListed[state.ID] || p.options.IsExcluded != nil && p.options.IsExcluded(state.ID):
+		return excludedNamed
+	case view.Status != message.StatusActive || !view.Confirmed || p.isReserved(state):
+		return excludedBusy
+	}
+	return excludedNone
+}
+
+// describeExclusions returns the clauses that follow an ErrNoSelection.
+func (p *candidatePool) describeExclusions() string {
+	var text strings.Builder
+	for cause := excludedSuspect; cause < exclusionCount; cause++ {
+		if sum := &p.excluded[cause]; sum.Sign() > 0 {
+			fmt.Fprintf(&text, "; a further %s is %s", p.manifest.FormatSum(p.source.Kind, sum), exclusionTexts[cause])
+		}
+	}
+	if !p.unavailable.IsEmpty() {
+		fmt.Fprintf(&text, "; ledgers %v did not answer", p.unavailable)
+	}
+	return text.String()
+}
+
+// newError returns an ErrNoSelection that names the source.
+func (p *candidatePool) newError(format string, arguments ...any) error {
+	scope := fmt.Sprintf("the %s of %v", p.source.Kind, p.source.Owner.PublicKey.Address())
+	if p.source.hasHolder() {
+		scope += fmt.Sprintf(" that is locked to %v", p.source.Holder.PublicKey.Address())
+	}
+	return fmt.Errorf("%w: select from %s: %s", ErrNoSelection, scope, fmt.Sprintf(format, arguments...))
+}
