@@ -79,6 +79,7 @@ func checkCalls(calls []call, facts networkFacts) report {
 	c.checkCommits(calls)
 	c.checkSigners(calls)
 	c.checkThresholds(calls)
+	c.checkCash(calls)
 	calls = c.checkRetirement(calls)
 	c.collectEvidence(calls)
 	c.collectPolicies(calls)

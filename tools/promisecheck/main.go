@@ -137,6 +137,7 @@ func (o *options) listExpectedRules() []rule {
 		ruleSingleControl, ruleCompleteLabel, ruleBoundedLabel, ruleFreshRead, ruleAtomicity, ruleProgress, ruleSearch, ruleFinalOutcome, ruleTaint,
 		ruleListing, ruleHistory, ruleFeed, ruleReconcile, ruleNoDispute, ruleOrderTerms, ruleUniqueWarrant, ruleIdempotency, ruleInterface,
 		ruleRegistration, ruleFastOrder, ruleCancellation, ruleSigners, ruleThreshold, ruleLock, ruleFreeze, ruleHolderSale,
+		rulePayment, ruleCashIssuer,
 	}
 	for optional, isEnabled := range map[rule]bool{
 		ruleIsolation: o.hasOutages, ruleUnverified: o.hasOutages, ruleRetirement: o.hasRetirement, ruleOpenOrder: o.hasRetirement && o.lotCount > 0,

@@ -78,6 +78,14 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: selectPhase("-policy-changes"), ExpectedOutput: "violation of policy",
 		},
 		{
+			Name: "payee_keeps_the_change", File: "../../client/selection_choice.go", Old: "len(parts[input]) > 1 || input.quantity > 0", New: "len(parts[input]) > 1",
+			TestArguments: arguments, ExpectedOutput: "violation of payment",
+		},
+		{
+			Name: "any_ledger_issues_cash", File: "../../proof/kinds.go", Old: "info.Code == kind && info.Issuers.Contains(ledger)", New: "true",
+			TestArguments: arguments, ExpectedOutput: "violation of cash_issuer",
+		},
+		{
 			Name: "old_disk_is_trusted", File: "../../internal/replica/consensus/mark.go",
 			Old: "\t\treturn ErrNotIntact\n\t}", New: "\t\treturn ErrNotIntact\n\t} else if true {\n\t\treturn nil\n\t}",
 			TestArguments: selectPhase("-old-disks"), ExpectedOutput: "violation of old_disk",

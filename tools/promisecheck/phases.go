@@ -32,6 +32,10 @@ func recordCalls(ctx context.Context, cluster *chaos.Cluster, faults []chaos.Fau
 	}
 	defer r.closeClients()
 	var loops loopGroup
+	cash, err := r.startCashWorkload(&loops, o.background.Seed)
+	if err != nil {
+		return nil, err
+	}
 	r.startWorkers(&loops, o.workerCount, o.background.Seed)
 	r.startObservers(&loops)
 	var counters counterTotals
@@ -54,6 +58,7 @@ func recordCalls(ctx context.Context, cluster *chaos.Cluster, faults []chaos.Fau
 	logStarts, logError := findLogStarts(cluster)
 	facts.logStarts, err = logStarts, errors.Join(err, logError)
 	r.recordFinalState()
+	cash.recordFinalCash()
 	if o.hasRetirement {
 		err = errors.Join(err, r.recordRetirement(cluster, facts.dishonest.Members(), o))
 	}

@@ -38,6 +38,8 @@ const (
 	callSetPolicy      callKind = "set_policy"
 	callGetPolicy      callKind = "get_policy"
 	callReconcile      callKind = "reconcile"
+	callPayment        callKind = "payment"
+	callCashHoldings   callKind = "cash_holdings"
 )
 
 type clientInterface string
@@ -92,6 +94,8 @@ type call struct {
 	AllowsTainted bool      `json:",omitzero"`
 	Trusted       label.Set `json:",omitzero"`
 	Warrant       string    `json:",omitzero"`
+	// Cash belongs to callPayment and callCashHoldings.
+	Cash *cashRecord `json:",omitzero"`
 	// Policy is the one that was set or read.
 	Policy message.Policy `json:",omitzero"`
 	// FeedIndex identifies the reader of a feed. Each reader starts at the first block.

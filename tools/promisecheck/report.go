@@ -46,6 +46,8 @@ const (
 	ruleThreshold     rule = "threshold"
 	ruleFreeze        rule = "freeze"
 	ruleHolderSale    rule = "holder_sale"
+	rulePayment       rule = "payment"
+	ruleCashIssuer    rule = "cash_issuer"
 	ruleInterface     rule = "interface"
 )
 

@@ -181,7 +181,7 @@ func (s *forgeryScript) expectRecordBySlotKey(state receipt.State) {
 	views, _, err := s.Client.ListHoldings(s.ctx, client.Owner{PublicKey: s.Owner.PublicKey(), Signer: s.Owner}, label.NewSet(state.Controller))
 	expectNoError(s.t, err)
 	index := slices.IndexFunc(views, func(view *message.ReceiptView) bool { return view.State.Equal(&state) })
-	w, ledger, key := &wallet.Wallet{Client: s.Client}, wallet.LedgerName(fmt.Sprint(state.Controller)), display.NewReceipt(views[index]).SlotKey.String()
+	w, ledger, key := &wallet.Wallet{Client: s.Client}, wallet.LedgerName(fmt.Sprint(state.Controller)), display.NewReceipt(nil, views[index]).SlotKey.String()
 	found, err := w.FindReceipts(s.ctx, ledger, key)
 	expectNoError(s.t, err)
 	file, err := w.ExportProof(s.ctx, ledger, key)

@@ -42,7 +42,7 @@ func checkRedemption(user profile, id string) {
 	user.runCommand("order", "proof", redemption.OrderID.String(), "--output", "redemption.json")
 	for name, actual := range map[string]display.Receipt{
 		"history": redemption.Receipts[0],
-		"feed":    display.NewReceipt(&feed.Events[feedIndex].Details.Receipts[0]),
+		"feed":    display.NewReceipt(nil, &feed.Events[feedIndex].Details.Receipts[0]),
 		"outcome": user.runForOutcome(0, "order", "status", redemption.OrderID.String()).Receipts[0],
 		"proof":   user.runForOutcome(0, "proof", "verify", "redemption.json").Receipts[0],
 	} {

@@ -6,7 +6,7 @@ import { selectLayout } from "../console/graph_layout.js";
 import { formatQuantity } from "../console/names.js";
 
 test("quantities are formatted exactly", () => {
-  assert.deepEqual(["0", "999", "1000", "1000001", "18446744073709551615"].map(formatQuantity), [
+  assert.deepEqual(["0", "999", "1000", "1000001", "18446744073709551615"].map((quantity) => formatQuantity(quantity)), [
     "0 mg",
     "999 mg",
     "1 g",
