@@ -84,6 +84,7 @@ func (c *Client) BuildPayments(ctx context.Context, items []receipt.Item, states
 		// Each later payment needs at least one input, and two outputs if it has change.
 		maxOutputs := receipt.MaxOutputs - s.countOutputs() - 2*len(payments)
 		err := s.selectInputs(ctx, &group[0].Source, func(pool *candidatePool) ([]receipt.Item, []receipt.State, error) {
+			defer pool.dropSmallCandidates()
 			return pool.allocatePayments(group, min(maxOutputs, receipt.MaxInputs-len(s.states)-len(payments)), maxOutputs)
 		})
 		if err != nil {

@@ -62,8 +62,10 @@ func (p *candidatePool) allocatePayments(payments []Payment, maxInputs, maxOutpu
 	}
 	candidates, parts := slices.Clone(p.candidates), map[*candidate][]part{}
 	var inputs []*candidate
+	changeCount := 0
 	for _, payment := range payments {
-		chosen, err := p.chooseCandidates(candidates, payment.Quantity, max(0, maxInputs-len(inputs)))
+		// The change of an earlier payment needs no further input.
+		chosen, err := p.chooseCandidates(candidates, payment.Quantity, max(0, maxInputs-len(inputs)+changeCount))
 		if err != nil {
 			return nil, nil, err
 		}
@@ -75,6 +77,7 @@ func (p *candidatePool) allocatePayments(payments []Payment, maxInputs, maxOutpu
 			parts[current] = append(parts[current], part{taken, payment.To})
 			current.quantity, payment.Quantity = current.quantity-taken, payment.Quantity-taken
 		}
+		changeCount = len(slices.DeleteFunc(slices.Clone(inputs), func(input *candidate) bool { return input.quantity == 0 }))
 	}
 	for _, input := range inputs {
 		item := receipt.NewTransfer(input.state, parts[input][0].owner)
@@ -91,10 +94,22 @@ func (p *candidatePool) allocatePayments(payments []Payment, maxInputs, maxOutpu
 		}
 		items, states, maxOutputs = append(items, item), append(states, *input.state), maxOutputs-item.OutputCount()
 	}
-	if maxOutputs < 0 {
-		return nil, nil, p.newError("with the change, the order would exceed %d outputs; use several orders, or merge receipts first", receipt.MaxOutputs)
+	if maxOutputs < 0 || len(inputs) > maxInputs {
+		return nil, nil, p.newError("with the change, the order would exceed %d inputs or outputs; use several orders, or merge receipts first", receipt.MaxOutputs)
 	}
 	return items, states, nil
+}
+
+// dropSmallCandidates keeps only the divisible candidates that one order could need, so that each further part of a long list costs the same.
+func (p *candidatePool) dropSmallCandidates() {
+	if len(p.candidates) <= receipt.MaxInputs {
+		return
+	}
+	divisible, _ := sortCandidates(p.candidates)
+	for _, dropped := range divisible[min(receipt.MaxInputs, len(divisible)):] {
+		p.droppedSum, dropped.quantity = addSaturating(p.droppedSum, dropped.quantity), 0
+	}
+	p.candidates = slices.DeleteFunc(p.candidates, func(current candidate) bool { return current.quantity == 0 })
 }
 
 // chooseCandidates returns at most maxCount candidates that cover quantity. Only the last may exceed it, and is then divisible.
@@ -103,7 +118,7 @@ func (p *candidatePool) chooseCandidates(candidates []candidate, quantity uint64
 	format := func(value uint64) string { return p.manifest.FormatQuantity(p.source.Kind, value) }
 	divisible, lots := sortCandidates(candidates)
 	all := slices.Concat(divisible, lots)
-	if total := sumCandidates(all); total < quantity {
+	if total := addSaturating(sumCandidates(all), p.droppedSum); total < quantity {
 		return nil, p.newError("the quantity is %s, but %s is available", format(quantity), format(total))
 	}
 	slices.SortStableFunc(all, func(a, b *candidate) int { return cmp.Compare(b.quantity, a.quantity) })

@@ -44,6 +44,8 @@ type candidatePool struct {
 	// isListed has the IDs of the candidates and of the order's other inputs.
 	isListed   map[receipt.ID]bool
 	candidates []candidate
+	// droppedSum is the quantity that dropSmallCandidates has removed.
+	droppedSum uint64
 	excluded   [exclusionCount]big.Int
 	// busyIDs are those with excludedBusy.
 	busyIDs     []receipt.ID

@@ -2,7 +2,6 @@ package proof
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -22,12 +21,11 @@ const (
 // InvalidKindPrefix precedes the kind under which clients show a state that fails Manifest.CheckKind.
 const InvalidKindPrefix = "invalid:"
 
-var kindCodePattern = regexp.MustCompile(`^[A-Z][A-Z0-9]{2,11}$`)
-
 // IsKindCode reports whether kind has the form of a registered kind's code. No result of receipt.NormalizeKind
 // has it, so a registration does not change the unit of the metal that was issued under any such name.
 func IsKindCode(kind string) bool {
-	return kind != "" && kind[0] <= 'Z' && kindCodePattern.MatchString(kind)
+	return len(kind) >= 3 && len(kind) <= 12 && kind[0] >= 'A' && kind[0] <= 'Z' &&
+		!strings.ContainsFunc(kind, func(r rune) bool { return (r < 'A' || r > 'Z') && (r < '0' || r > '9') })
 }
 
 // KindInfo registers a kind that is not metal, such as a currency.

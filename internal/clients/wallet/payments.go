@@ -59,10 +59,10 @@ func (t *Transfer) checkQuantityTerms(isMerge bool) error {
 	return findConflict([]fieldConflict{
 		{isMerge && (t.Quantity != "" || t.Holder != "" || hasPayment), "a merge excludes quantity, holder, pay_kind and pay_amount"},
 		{isMerge && t.Kind != "" && t.ToOwner != "", "a merge by kind keeps the owner, so it excludes to_owner"},
-		{!isMerge && (t.Kind == "") != (t.Quantity == ""), "kind and quantity need each other"},
+		{!isMerge && (t.Kind == "") != (t.Quantity == ""), "expected both kind and quantity, or neither"},
 		{t.Kind != "" && (len(t.Receipts) > 0 || t.ExpectedVersion != nil), "kind selects the receipts, so it excludes their IDs and expected_version"},
 		{t.Kind == "" && t.Holder != "", "holder needs kind and quantity"},
-		{(t.PayKind == "") != (t.PayAmount == ""), "pay_kind and pay_amount need each other"},
+		{(t.PayKind == "") != (t.PayAmount == ""), "expected both pay_kind and pay_amount, or neither"},
 		{(t.Kind != "" || hasPayment) && len(t.FromOwner) != 1, "kind and pay_kind need exactly one from_owner"},
 		{hasPayment && t.ToOwner == "", "pay_kind needs to_owner, who pays"},
 	})

@@ -15,8 +15,8 @@ func parseQuantity(manifest *proof.Manifest, kind, text string) (uint64, error) 
 	info := manifest.GetKind(kind)
 	if info == nil {
 		quantity, err := receipt.ParseQuantity(text)
-		if code := strings.ToUpper(kind); err != nil && proof.IsKindCode(code) {
-			err = fmt.Errorf("%w; %s is not a registered kind, so its quantity is a mass", err, code)
+		if err != nil && kind != "" && !strings.Contains(kind, "/") {
+			err = fmt.Errorf("%w; %.64q is not a registered kind, so its quantity is a mass", err, strings.ToUpper(kind))
 		}
 		return quantity, wrapValueError(err)
 	}

@@ -57,7 +57,7 @@ func TestAccountSeeds(t *testing.T) {
 
 func TestKindSeeds(t *testing.T) {
 	coverage := runSeedsFrom(t, sim.FirstKindSeed+*firstSeed)
-	for _, name := range []string{"refusal.issuer_not_permitted", "refusal.mixed_issuers"} {
+	for _, name := range []string{"refusal.issuer_not_permitted", "order.merge_of_cash_issuers"} {
 		if coverage[name] == 0 && !t.Failed() {
 			t.Errorf("the coverage of %s is 0", name)
 		}

@@ -252,6 +252,30 @@ t-7,redeem,t-6#1,,,,,,,,,${seller},,,
   }
 });
 
+test("cash is paid by quantity, concurrently and against delivery, but only with the payer's token", async () => {
+  network.runCommand("kind", "register", "USD", "--decimals", "2", "--issuer", "0");
+  const [buyer, seller] = [await createOwner(), await createOwner()];
+  const deposit = { ledger: 0, owner: buyer, kind: "USD", quantity: "1,000.00", warrant: randomUUID() };
+  assert.equal((await callApi("issue", { body: deposit })).receipts[0].amount, "1000.00");
+  const payment = { kind: "USD", quantity: "10.01", from_owner: buyer, to_owner: seller };
+  await Promise.all([0, 1, 2, 0, 1, 2].map((ledger) => callApi("transfer", { body: { ...payment, to_ledger: ledger } })));
+  const draft = { transfers: [{ receipt: await issueCopper(1, seller), to_owner: buyer }], payments: [payment], to_ledger: 1 };
+  const { order } = await callApi("createOrder", { body: draft });
+  assert.deepEqual(
+    order.net_changes.map((/** @type {{text: string}} */ change) => change.text),
+    ["-25 t", "-10.01 USD", "25 t", "10.01 USD"],
+  );
+  const { token } = network.runCommand("gateway", "token", "create", "cash-seller", "--keys", seller);
+  await callApi("createOrder", { body: draft, status: 403, profile: { url: network.url, token } });
+  const sale = { kind: "copper/A", quantity: "10t", from_owner: seller, to_owner: buyer, to_ledger: 2, pay_kind: "USD" };
+  const { error } = await callApi("transfer", { body: { ...sale, pay_amount: "939.95" }, status: 409 });
+  assert.equal(error.code, "precondition_failed");
+  await callApi("transfer", { body: { ...sale, pay_amount: "939.94" } });
+  const { totals_by_kind: totals } = await callApi("listHoldings", { parameters: { owner: seller } });
+  assert.deepEqual([totals[0].amount, totals[1].amount, totals[1].quantity], ["1000.00", undefined, "15000000000"]);
+  assert.deepEqual((await callApi("getNetwork")).kinds, [{ kind: "USD", decimals: 2, issuers: [0] }]);
+});
+
 test("an idempotency key acts once, concurrently and across a gateway restart", async () => {
   const id = await issueCopper(0, await createOwner());
   const request = { body: { receipts: [id], to_ledger: 1 }, headers: { "Idempotency-Key": "../trade 17" } };

@@ -6,13 +6,10 @@ import { selectLayout } from "../console/graph_layout.js";
 import { formatQuantity } from "../console/names.js";
 
 test("quantities are formatted exactly", () => {
-  assert.deepEqual(["0", "999", "1000", "1000001", "18446744073709551615"].map((quantity) => formatQuantity(quantity)), [
-    "0 mg",
-    "999 mg",
-    "1 g",
-    "1.000001 kg",
-    "18,446,744,073.709551615 t",
-  ]);
+  assert.deepEqual(
+    ["0", "999", "1000", "1000001", "18446744073709551615"].map((quantity) => formatQuantity(quantity)),
+    ["0 mg", "999 mg", "1 g", "1.000001 kg", "18,446,744,073.709551615 t"],
+  );
 });
 
 test("the embedded layout library and its license are those that package.json pins", () => {

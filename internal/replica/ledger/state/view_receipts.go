@@ -7,6 +7,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -107,14 +108,30 @@ func (v *View) ScanReceiptRange(window api.IDWindow, start, end uint64, visit fu
 	})
 }
 
-// The summary of a record has summaryIsSet, summaryIsLocked if it has a lock, and other bits of its owner.
+// The summary of a record has summaryIsSet, summaryIsLocked if it has a lock, summaryHasCode if its kind can be a registered one, and other bits of its owner.
 const (
 	summaryIsSet    uint16 = 1 << 15
 	summaryIsLocked uint16 = 1 << 14
+	summaryHasCode  uint16 = 1 << 13
 )
 
 func summarizeOwner(owner *receipt.PublicKey) uint16 {
-	return binary.BigEndian.Uint16(owner[:])&^summaryIsLocked | summaryIsSet
+	return binary.BigEndian.Uint16(owner[:])&^(summaryIsLocked|summaryHasCode) | summaryIsSet
+}
+
+func summarizeKind(kind string) uint16 {
+	if proof.IsKindCode(kind) {
+		return summaryHasCode
+	}
+	return 0
+}
+
+func summarizeState(state *receipt.State) uint16 {
+	summary := summarizeOwner(&state.Owner) | summarizeKind(state.Kind)
+	if state.Terms.HasLock() {
+		summary |= summaryIsLocked
+	}
+	return summary
 }
 
 // OwnedIDs is the result of ListOwnedIDs.
@@ -141,14 +158,17 @@ func (v *View) ListOwnedIDs(query *api.HoldingsQuery, start, end uint64) (owned 
 	// The owner may be in the tail, but StoreRecord always writes the head too.
 	summarize := func(key, head []byte) uint16 {
 		v.state.DecodeRecord(key, head, &v.buffer)
-		if v.buffer.State.Terms.HasLock() {
-			return summarizeOwner(&v.buffer.State.Owner) | summaryIsLocked
-		}
-		return summarizeOwner(&v.buffer.State.Owner)
+		return summarizeState(&v.buffer.State)
 	}
-	summary, mask := summarizeOwner(&owner), ^summaryIsLocked
-	if isHolder {
+	summary, mask := summarizeOwner(&owner), ^(summaryIsLocked | summaryHasCode)
+	switch {
+	case isHolder && query.OwnedBy != receipt.PublicKey{}:
+		summary, mask = summarizeOwner(&query.OwnedBy)|summaryIsLocked, mask|summaryIsLocked
+	case isHolder:
 		summary, mask = summaryIsLocked, summaryIsLocked
+	}
+	if query.Kind != "" {
+		summary, mask = summary|summarizeKind(query.Kind), mask|summaryHasCode
 	}
 	owned.IsLastRange, owned.KeyCount = v.state.Receipts.Heads.ScanMatching(start, end, summary, mask, selectsKey, summarize, func(key, head []byte) {
 		v.state.DecodeRecord(key, head, &v.buffer)
