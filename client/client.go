@@ -101,6 +101,8 @@ type Client struct {
 	manifestMutex sync.Mutex // serializes adoptManifest
 	// manifestRefreshedAt is when the latest RefreshManifest started, or nil.
 	manifestRefreshedAt atomic.Pointer[time.Time]
+	// unknownKindAt is when a refresh of GetManifestFor last left a kind unknown, or nil.
+	unknownKindAt atomic.Pointer[time.Time]
 
 	ctx        context.Context
 	cancel     context.CancelFunc

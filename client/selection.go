@@ -166,7 +166,7 @@ func (s *selector) selectInputs(ctx context.Context, source *Source, choose choo
 			busyIDs, changedAt = pool.busyIDs, time.Now()
 		}
 		if len(busyIDs) == 0 || time.Since(changedAt) > busyReceiptTimeout || !timing.Sleep(waitContext, interval) {
-			return fmt.Errorf("%w%s", err, pool.describeExclusions())
+			return pool.explainError(err)
 		}
 	}
 }

@@ -104,8 +104,8 @@ func (p *candidatePool) classifyView(view *message.ReceiptView, now receipt.Time
 	return excludedNone
 }
 
-// describeExclusions returns the clauses that follow an ErrNoSelection.
-func (p *candidatePool) describeExclusions() string {
+// explainError adds the excluded quantities to an ErrNoSelection, and converts it to ErrUnavailable if the list is incomplete.
+func (p *candidatePool) explainError(err error) error {
 	var text strings.Builder
 	for cause := excludedSuspect; cause < exclusionCount; cause++ {
 		if sum := &p.excluded[cause]; sum.Sign() > 0 {
@@ -113,9 +113,9 @@ func (p *candidatePool) describeExclusions() string {
 		}
 	}
 	if !p.unavailable.IsEmpty() {
-		fmt.Fprintf(&text, "; ledgers %v did not answer", p.unavailable)
+		return fmt.Errorf("%w: ledgers %v did not answer; at the others, %s%s", ErrUnavailable, p.unavailable, strings.TrimPrefix(err.Error(), ErrNoSelection.Error()+": "), &text)
 	}
-	return text.String()
+	return fmt.Errorf("%w%s", err, &text)
 }
 
 // newError returns an ErrNoSelection that names the source.

@@ -120,3 +120,10 @@ func (r *reservation) wrapCallback(done func(Outcome, error)) func(Outcome, erro
 		done(outcome, err)
 	}
 }
+
+// ReleaseInputs lets other selections take the receipts that were selected for r. Call it if r will not be submitted.
+func (r *Request) ReleaseInputs() {
+	if r.reservation != nil {
+		r.reservation.release()
+	}
+}

@@ -79,6 +79,9 @@ func (c *call) buildRoutableRequest(ctx context.Context, operation wallet.Operat
 	}
 	// A key that is bound to an unsent order would make a later retry REFUSED as expired.
 	err = c.wallet.Client.CheckRoute(ctx, signed)
+	if err != nil {
+		signed.ReleaseInputs() // A trade that is shed selects again.
+	}
 	return signed, cmp.Or(c.limits.checkRevocation(), err)
 }
 
