@@ -150,14 +150,20 @@ func (s *selector) selectInputs(ctx context.Context, source *Source, choose choo
 	}
 	defer unlock()
 	var busyIDs []receipt.ID
+	// A ledger that is down delays only a selection for which the others do not suffice.
+	listContext, _ := WithFailFast(ctx)
 	changedAt := time.Now()
 	for interval := minSelectionInterval; ; interval = min(interval*3/2, maxSelectionInterval) {
 		pool := s.newPool(source)
-		items, states, err := s.chooseFromParts(ctx, pool, choose)
+		items, states, err := s.chooseFromParts(listContext, pool, choose)
 		if err == nil {
 			s.reservation.addStates(states)
 			s.items, s.states = append(s.items, items...), append(s.states, states...)
 			return nil
+		}
+		if listContext != ctx && (errors.Is(err, ErrUnavailable) || len(pool.busyIDs) == 0 && !pool.unavailable.IsEmpty()) {
+			listContext = ctx
+			continue
 		}
 		if !errors.Is(err, ErrNoSelection) {
 			return err

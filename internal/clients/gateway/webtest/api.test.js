@@ -254,7 +254,7 @@ t-7,redeem,t-6#1,,,,,,,,,${seller},,,
 
 test("cash is paid by quantity, concurrently and against delivery, but only with the payer's token", async () => {
   network.runCommand("kind", "register", "USD", "--decimals", "2", "--issuer", "0");
-  const [buyer, seller] = [await createOwner(), await createOwner()];
+  const [buyer, seller] = [await createOwner(), (await callApi("createKey", { body: { name: "cash-seller" } })).name];
   const deposit = { ledger: 0, owner: buyer, kind: "USD", quantity: "1,000.00", warrant: randomUUID() };
   assert.equal((await callApi("issue", { body: deposit })).receipts[0].amount, "1000.00");
   const payment = { kind: "USD", quantity: "10.01", from_owner: buyer, to_owner: seller };

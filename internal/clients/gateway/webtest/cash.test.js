@@ -42,7 +42,7 @@ for (const [device, viewport] of Object.entries(VIEWPORTS)) {
     await tab.openPage(`receipt/${ids.cash}`);
     await tab.signIn();
     await checkPage("cash", "1,000,000.05 USD at", "1000000.05 USD for warrant");
-    await tab.page.getByRole("link", { name: "bob" }).first().click();
+    await tab.openPage("holdings/bob");
     await checkPage("cash-holdings", "2 receipts", "1,000,000.05 USD", "5 t");
     await tab.page.getByRole("link", { name: "Review" }).click();
     await tab.page.getByLabel("Order file").setInputFiles(orderFile);
