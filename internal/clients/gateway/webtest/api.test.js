@@ -267,6 +267,7 @@ test("cash is paid by quantity, concurrently and against delivery, but only with
   );
   const { token } = network.runCommand("gateway", "token", "create", "cash-seller", "--keys", seller);
   await callApi("createOrder", { body: draft, status: 403, profile: { url: network.url, token } });
+  network.runCommand("gateway", "token", "revoke", "cash-seller");
   const sale = { kind: "copper/A", quantity: "10t", from_owner: seller, to_owner: buyer, to_ledger: 2, pay_kind: "USD" };
   const { error } = await callApi("transfer", { body: { ...sale, pay_amount: "939.95" }, status: 409 });
   assert.equal(error.code, "precondition_failed");

@@ -34,7 +34,9 @@ async function openLabel(edges, device, viewport) {
   const backing = issuers.map((issuer) => ({ issuer, quantity: issued.quantity }));
   const receipt = { ...issued, backing, controller: ledgers.at(-1), label: { ledgers, edges, removed: [] } };
   const page = await browser.newPage({ viewport });
-  await page.route("**/v1/network?*", (route) => route.fulfill({ json: { ledgers: OPERATORS.map((operator) => ({ operator })) } }));
+  await page.route("**/v1/network?*", (route) =>
+    route.fulfill({ json: { kinds: [], ledgers: OPERATORS.map((operator) => ({ operator })) } }),
+  );
   await page.route(`**/v1/receipts/${issued.id}?*`, (route) => route.fulfill({ json: receipt }));
   const tab = new ConsoleTab(page, network, "auditor", device);
   await tab.openPage(`receipt/${issued.id}`);
