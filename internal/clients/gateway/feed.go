@@ -51,7 +51,7 @@ func (g *gateway) readFeed(request *http.Request) (any, error) {
 		}
 	}
 	g.client.AddReferences(ctx, feed.page.Events)
-	events := display.NewEvents(g.client.Manifest(), feed.page.Events)
+	events := display.NewEvents(g.getManifestForEvents(ctx, feed.page.Events), feed.page.Events)
 	for index := range feed.alerts {
 		events = append(events, display.NewAlertEvent(g.client.Manifest(), &feed.alerts[index], time.Now()))
 	}

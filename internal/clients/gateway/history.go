@@ -79,7 +79,7 @@ func (g *gateway) loadHistory(list *listRequest) (*summarizedHistory, error) {
 	if err := getCall(list.Request).memory.reserveBytes(int64(len(history.Events)) * listedEventBytes); err != nil {
 		return nil, err
 	}
-	return new(summarizeHistory(display.NewHistory(g.client.Manifest(), &history, &found), found.State.ID)), nil
+	return new(summarizeHistory(display.NewHistory(g.getManifestForEvents(list.Context(), history.Events), &history, &found), found.State.ID)), nil
 }
 
 func (g *gateway) getHistory(request *http.Request) (any, error) {

@@ -92,7 +92,7 @@ func (g *gateway) submitSigned(ctx context.Context, signed *client.Request) (any
 
 func (g *gateway) describeOutcome(ctx context.Context, outcome *client.Outcome) display.Outcome {
 	_ = g.client.VerifyTaint(ctx, outcome) // After an error, the outputs have taint_unverified.
-	return display.NewOutcome(g.client.Manifest(), outcome)
+	return display.NewOutcome(g.getManifestForViews(ctx, outcome.Receipts), outcome)
 }
 
 func (g *gateway) endorseReceipts(request *http.Request) (any, error) {

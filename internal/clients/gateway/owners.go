@@ -46,6 +46,9 @@ func (g *gateway) listHoldings(request *http.Request) (any, error) {
 		if errors.Is(err, client.ErrTaintUnverified) {
 			err = nil
 		}
+		for _, view := range part.Receipts {
+			g.client.GetManifestFor(ctx, view.State) // The page and its totals need the units.
+		}
 		fields := map[string]any{"ledgers": ledgers, "unavailable_ledgers": part.Cursor.Unavailable, "taint_unverified": display.HasUnverifiedTaint(part.Receipts)}
 		return &receiptPart[*message.ReceiptView]{items: part.Receipts, cursor: part.Cursor, next: part.Next, fields: fields}, err
 	}

@@ -73,7 +73,7 @@ func (g *gateway) findWarrant(request *http.Request) (any, error) {
 			failures = append(failures, incident.NewFailure(label.LedgerID(issuer), err))
 		}
 	}
-	result := map[string]any{"events": display.NewEvents(g.client.Manifest(), events), "failures": failures}
+	result := map[string]any{"events": display.NewEvents(g.getManifestForEvents(request.Context(), events), events), "failures": failures}
 	g.addRetiredLedgers(result)
 	return result, incident.CheckAccess(failures, g.client.Keyring().RemainingLedgers().Len())
 }
