@@ -55,6 +55,7 @@ Instructions per transfer of `BenchmarkWorkload/standard`, from Cachegrind, as t
 |---|---|---|
 | Before | 92,974 | 192,574 |
 | With kinds, none registered | 93,071 (+0.1%) | 190,260 |
+| Three registered | 93,136 (+0.2%) | 186,125 |
 
 ## Checks
 
