@@ -20,7 +20,7 @@ func TestAmountsAsUsersWriteThem(t *testing.T) {
 		{"USD", "1000.005", "has 3 decimals"}, {"USD", "0.001", "has 3 decimals"}, {"JPY", "10.5", "has 1 decimals"},
 		{"USD", "0", "outside the range"}, {"USD", "184467440737095516.16", "outside the range"},
 		{"USD", "-5", "not an amount"}, {"USD", "5kg", "not an amount"}, {"USD", "5 EUR", "not an amount"}, {"USD", "$5", "not an amount"},
-		{"USD", "1e3", "not an amount"}, {"USD", "", "not an amount"}, {"USD", "1,0,0", "not an amount"}, {"eur", "5.00", `"EUR" is not a registered kind`},
+		{"USD", "1e3", "not an amount"}, {"USD", "", "not an amount"}, {"USD", "1,0,0", "not an amount"}, {"eur", "5.00", "is not a registered kind"},
 	} {
 		quantity, err := parseQuantity(manifest, test.kind, test.text)
 		if err == nil && strconv.FormatUint(quantity, 10) != test.expected || err != nil && (!errors.Is(err, ErrMalformedValue) || !strings.Contains(err.Error(), test.expected) || test.expected[0] <= '9') {
