@@ -35,6 +35,7 @@ Each entry has one design decision or measurement: the problem, the options with
 - [The upgrade to rules version 4 is a cutover](upgrade-cutover.md)
 - [Locks, freezes and indivisible lots](terms.md)
 - [Accounts and signers that can fail](accounts.md)
+- [Cash, selection by quantity, and delivery against payment](cash.md)
 - [Finding a receipt and its taint without asking every ledger](receipt-homes.md)
 - [A flood of parked steps](parked-step-flood.md)
 
