@@ -61,7 +61,10 @@ Instructions per transfer of `BenchmarkWorkload/standard`, from Cachegrind, as t
 
 Four planted faults each fail `ledgersim`, and two fail `promisecheck`. 10,000 seeds of `ledgersim` and 60 of the simulator passed with cash.
 
-The first workload also merged cash with copper, and 2 of 2,000 seeds failed. In both, the owners had signed that invalid merge, the destination was dishonest, and an honest issuer registered its own part.
-An issuer sees only its own inputs, so this holds for any two kinds, and no workload had had two. No cash had a wrong issuer. No client builds or loads such an order, so the workload now merges one kind only.
+The workload also merges cash with copper, and 3 of 4,000 seeds failed: the owners had signed that invalid merge, the destination was dishonest, and an honest issuer registered a part of it.
+The first guess was that an issuer cannot prevent this, because it sees only its own inputs, and the workload was restricted to merges of one kind. That was wrong, and the restriction is gone.
+`SetIssuers` ignored the error of the sum, and so declared the backing of the inputs before the first one of another kind. To their issuers, that was a valid merge. It now declares no share,
+and every issuer declines. The defect concerned any two kinds, but no workload had had two. With the unchanged checks, 20,000 seeds pass, and the three are a regression test.
+Signers who declare a false backing by other means can still have an issuer register its own true share, as before.
 
 Of 64 variants of a deposit file and 67 of a trade file, none changed an amount silently. They showed that a misspelled `pay_kind` was reported as a missing unit, which now names the kind.

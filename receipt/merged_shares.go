@@ -38,7 +38,10 @@ func (o *Order) declareMergedShares(states []State) {
 		inputCount := min(len(item.Inputs), len(states))
 		if item.Type == Merge && inputCount > 0 {
 			merged := State{Kind: states[0].Kind, Backing: make(Backing, 0, 16)}
-			_ = applyMerge(&merged, states[:inputCount]) // ApplyItem returns the same error, and the destination refuses the order.
+			if applyMerge(&merged, states[:inputCount]) != nil {
+				// Every issuer declines a merge that declares no share. With the sum so far, a dishonest destination could have some register it.
+				merged.Backing = nil
+			}
 			item.mergedShares = appendMergedShares(make([]byte, 0, 8*len(merged.Backing)), merged.Backing, states[:inputCount])
 		}
 		states = states[inputCount:]

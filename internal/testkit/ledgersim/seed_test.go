@@ -57,7 +57,7 @@ func TestAccountSeeds(t *testing.T) {
 
 func TestKindSeeds(t *testing.T) {
 	coverage := runSeedsFrom(t, sim.FirstKindSeed+*firstSeed)
-	for _, name := range []string{"refusal.issuer_not_permitted", "order.merge_of_cash_issuers"} {
+	for _, name := range []string{"refusal.issuer_not_permitted", "order.merge_of_cash_issuers", "order.merge_of_kinds"} {
 		if coverage[name] == 0 && !t.Failed() {
 			t.Errorf("the coverage of %s is 0", name)
 		}
@@ -104,5 +104,14 @@ func TestSeedReplaysExactly(t *testing.T) {
 func TestSeedWithAFalselyDeclaredMerge(t *testing.T) {
 	if _, err := RunSeed(257400931, nil); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// The owners sign a merge of cash with metal, and its dishonest destination settles it at the issuer of the first input.
+func TestSeedsWithAMergeOfKinds(t *testing.T) {
+	for _, seed := range []uint64{450000983, 450001643, 450002137} {
+		if _, err := RunSeed(seed, nil); err != nil {
+			t.Error(err)
+		}
 	}
 }

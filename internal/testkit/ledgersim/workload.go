@@ -127,13 +127,13 @@ func (w *world) buildOwnersOrder(first receipt.State) (receipt.Order, []receipt.
 // drawItem consumes a prefix of states.
 func (w *world) drawItem(states []receipt.State) receipt.Item {
 	if len(states) > 1 && (w.drawPercent(20) || w.hasKinds && w.drawPercent(30)) {
-		// No client signs a merge of different kinds, and an issuer, which sees only its own inputs, could not refuse it.
-		if merged := states[:2+w.random.IntN(len(states)-1)]; !slices.ContainsFunc(merged, func(state receipt.State) bool { return state.Kind != merged[0].Kind }) {
-			if merged[0].Kind == sim.CashKind && merged[0].Backing.Issuers() != merged[1].Backing.Issuers() {
-				w.coverage["order.merge_of_cash_issuers"]++
-			}
-			return receipt.NewMerge(merged, w.drawOwner())
+		merged := states[:2+w.random.IntN(len(states)-1)]
+		if slices.ContainsFunc(merged, func(state receipt.State) bool { return state.Kind != merged[0].Kind }) {
+			w.coverage["order.merge_of_kinds"]++
+		} else if merged[0].Kind == sim.CashKind && merged[0].Backing.Issuers() != merged[1].Backing.Issuers() {
+			w.coverage["order.merge_of_cash_issuers"]++
 		}
+		return receipt.NewMerge(merged, w.drawOwner())
 	}
 	first := states[0].Backing[0]
 	if bits.OnesCount64(first.Quantity) == 1 || !w.drawPercent(15) {
