@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/csv"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/internal/clients/termsform"
 	"github.com/tevora-clearing/tessera/internal/common/quote"
@@ -137,8 +137,8 @@ func writeExposureCSV(output io.Writer, manifest *proof.Manifest, receipts []inc
 				milligrams = ""
 			}
 			rows[index] = []string{
-				escapeCell(exposed.ID.String()), string(exposed.Class), escapeCell(exposed.Kind), milligrams,
-				escapeCell(exposed.Owner.String()), strconv.Itoa(int(exposed.Controller)), escapeCell(manifest.Ledgers[exposed.Controller].Operator), exposed.Status,
+				display.EscapeCell(exposed.ID.String()), string(exposed.Class), display.EscapeCell(exposed.Kind), milligrams,
+				display.EscapeCell(exposed.Owner.String()), strconv.Itoa(int(exposed.Controller)), display.EscapeCell(manifest.Ledgers[exposed.Controller].Operator), exposed.Status,
 				exposed.OwnerAddress.String(),
 			}
 			rows[index] = append(append(rows[index], listTermsCells(&exposed)...), amount)
@@ -161,19 +161,10 @@ func listTermsCells(exposed *incident.ExposedReceipt) []string {
 		holder, purpose = exposed.Lock.HolderAddress.String(), exposed.Lock.Purpose
 	}
 	if exposed.Freeze != nil {
-		reference = escapeCell(exposed.Freeze.Reference)
+		reference = display.EscapeCell(exposed.Freeze.Reference)
 	}
 	if exposed.Warrant != nil {
-		warrant = escapeCell(exposed.Warrant.Number)
+		warrant = display.EscapeCell(exposed.Warrant.Number)
 	}
 	return []string{holder, purpose, reference, warrant}
-}
-
-// escapeCell prefixes an apostrophe to text that a spreadsheet would take for a formula or a number.
-func escapeCell(text string) string {
-	_, err := strconv.ParseFloat(text, 64)
-	if !errors.Is(err, strconv.ErrSyntax) || strings.IndexAny(strings.TrimSpace(text), "=+-@") == 0 {
-		return "'" + text
-	}
-	return text
 }

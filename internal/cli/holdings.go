@@ -20,14 +20,19 @@ func init() { registerCommand(newHoldingsCommand) }
 
 func newHoldingsCommand(env *environment) *cobra.Command {
 	var ledger wallet.LedgerName
-	command := &cobra.Command{Use: "holdings", Short: "List an owner's live receipts, or those locked to a holder", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "holdings", Short: "List an owner's receipts, or those locked to a holder, now or at a past time", Args: cobra.NoArgs}
 	ownerName := command.Flags().String("owner", "", "owner, by address or by the name of a key or contact")
 	addLedgerNameFlag(command, &ledger, "ledger", "ledger to list (default: all; an operator's own if the profile lacks the owner's key)")
 	holderName := command.Flags().String("holder", "", "instead of an owner's receipts, list those that are locked to this holder")
 	isSnapshot := command.Flags().Bool("snapshot", false, "read a long list at once, in more memory, so that a merge or split meanwhile is counted exactly once")
+	statement := addStatementFlags(command)
 	command.MarkFlagsOneRequired("owner", "holder")
 	command.MarkFlagsMutuallyExclusive("owner", "holder")
 	return env.setSessionAction(command, defaultListTimeout, func(ctx context.Context, s *session, _ []string) error {
+		asOf, err := statement.parseTime(env)
+		if err != nil {
+			return err
+		}
 		owner, ledgers, err := s.wallet.ParseScope(ctx, cmp.Or(*ownerName, *holderName), ledger)
 		if err != nil {
 			return err
@@ -36,6 +41,9 @@ func newHoldingsCommand(env *environment) *cobra.Command {
 		fields := map[string]any{"ledgers": ledgers}
 		if ledger == "" && ledgers.Len() < s.client.Keyring().RemainingLedgers().Len() {
 			env.printProgress("Only %s is listed: other ledgers need the owner's key or an auditor certificate.", display.DescribeLedgers(s.client.Manifest(), ledgers))
+		}
+		if !asOf.IsZero() || statement.isCSV() {
+			return s.printHoldingsStatement(ctx, statement, owner, ledgers, asOf)
 		}
 		timeout, _ := command.Flags().GetDuration("timeout") // setSessionAction has added it.
 		parts := &holdingsReader{client: s.client, owner: owner, ledgers: ledgers, timeout: timeout}

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
@@ -105,6 +106,7 @@ func (a application) CommitBlock(block *consensus.Block, certified *proof.Certif
 	events.SetCertifiedHeader(certified)
 	a.queries.CacheObservations(block.Height, inputs.Deliveries, inputs.Batches)
 	storedKeys, otherKeys := result.SplitIndexKeys()
+	otherKeys = archive.AppendEarlyDeliveryKeys(otherKeys, block.Time, inputs.Deliveries)
 	a.store.AppendCommit(block.Height, int64(block.Time), events.EncodedHeader, events.Encoded, storedKeys, otherKeys...)
 	a.engine.CommitBlock()
 	if a.loop.Err() != nil {
@@ -118,6 +120,7 @@ func (a application) CommitBlock(block *consensus.Block, certified *proof.Certif
 	a.counters.PayloadBytesCommitted += uint64(len(block.Payload))
 
 	a.queries.RecordActivity(block.Height, result.OwnerKeys)
+	a.queries.RecordBlock(len(block.Payload)+len(events.Encoded), result.Summary.Records.Receipts)
 	a.watches.HandleCommit(events)
 	a.pool.RemoveCommitted(result.HasUndecidedOrder)
 	result.ReadPoint.Resolve(true)

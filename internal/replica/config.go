@@ -12,6 +12,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/statesync"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/internal/replica/tracing"
 	"github.com/tevora-clearing/tessera/proof"
@@ -28,6 +29,8 @@ type Config struct {
 	Verifier signing.Verifier
 	// Marks holds the high-water mark of the Store.
 	Marks consensus.MarkStore
+	// Checkpoints, unless nil, shorten the replay of a statement.
+	Checkpoints storagetypes.CheckpointStore
 	// VerifyAuditor checks the certificate in a challenge. It must be safe on any thread.
 	VerifyAuditor challenge.AuditorVerifier
 	// Seed must be unpredictable and fresh at each start.

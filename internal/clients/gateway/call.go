@@ -47,7 +47,11 @@ func (g *gateway) serveCall(methods map[string]endpoint, response http.ResponseW
 	}
 	// It fails only if the client has disconnected.
 	_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(responseTimeout))
+	body, isCSV := result.(csvResponse)
 	switch {
+	case err == nil && isCSV:
+		response.Header().Set("Content-Type", "text/csv; charset=utf-8")
+		_, _ = response.Write(body)
 	case err == nil:
 		writeJSON(response, selectStatus(result), result)
 	case request.ContentLength == 0 || current != nil && current.isBodyRead:

@@ -66,7 +66,7 @@ func (g *gateway) listEndpoints() map[string]endpoint {
 		"GET /v1/receipts/{id}/proof":     {g.exportProof, mayRead, "ledger"},
 		"POST /v1/proofs/verify":          {g.verifyProof, mayRead, ""},
 		"GET /v1/warrants":                {g.findWarrant, mayAccessAllOwners, "number"},
-		"GET /v1/owners/{owner}/holdings": {g.listHoldings, mayRead, "ledger limit cursor suspect_first as_holder totals"},
+		"GET /v1/owners/{owner}/holdings": {g.listHoldings, mayRead, "ledger limit cursor suspect_first as_holder totals as_of format"},
 		"GET /v1/owners/{owner}/events":   {g.readFeed, mayRead, "ledger limit cursor wait as_holder"},
 
 		"GET /v1/network":                   {g.getNetwork, mayRead, ""},
@@ -76,6 +76,7 @@ func (g *gateway) listEndpoints() map[string]endpoint {
 		"GET /v1/ledgers/{ledger}/exposure": {g.getExposure, mayAccessAllOwners, "limit cursor totals"},
 		"POST /v1/evidence/verify":          {g.verifyEvidence, mayRead, ""},
 		"POST /v1/evidence/submit":          {g.submitEvidence, mayWrite, ""},
+		"GET /v1/stock":                     {g.getStock, mayAccessAllOwners, "as_of format"},
 		"GET /v1/reconciliation":            {g.getReconciliation, mayAccessAllOwners, ""},
 	}
 }

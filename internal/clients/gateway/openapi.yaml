@@ -399,6 +399,8 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/Owner"}
         - {$ref: "#/components/parameters/AsHolder"}
+        - {$ref: "#/components/parameters/AsOf"}
+        - {$ref: "#/components/parameters/Format"}
         - {name: suspect_first, in: query, description: "List tainted and disputed receipts first. The search reads all of a long list, and can return empty pages.", schema: {type: boolean, default: false}}
         - {$ref: "#/components/parameters/Totals"}
         - {$ref: "#/components/parameters/Ledger"}
@@ -408,8 +410,10 @@ paths:
         - {$ref: "#/components/parameters/FailFast"}
       responses:
         "200":
-          description: One page of receipts.
-          content: {application/json: {schema: {$ref: "#/components/schemas/HoldingsPage"}}}
+          description: One page of receipts. With as_of or format=csv it is a whole statement, and limit, cursor, suspect_first and totals are errors.
+          content:
+            application/json: {schema: {anyOf: [{$ref: "#/components/schemas/HoldingsPage"}, {$ref: "#/components/schemas/HoldingsStatement"}]}}
+            text/csv: {schema: {type: string}}
         default: {$ref: "#/components/responses/Error"}
   /v1/owners/{owner}/events:
     get:
@@ -506,6 +510,22 @@ paths:
           description: The incident and the ledgers that committed it.
           content: {application/json: {schema: {$ref: "#/components/schemas/Incident"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/stock:
+    get:
+      operationId: getStock
+      summary: Get what each issuer has outstanding, now or at a past time. Needs an auditor's certificate.
+      parameters:
+        - {$ref: "#/components/parameters/AsOf"}
+        - {$ref: "#/components/parameters/Format"}
+        - {$ref: "#/components/parameters/Timeout"}
+        - {$ref: "#/components/parameters/FailFast"}
+      responses:
+        "200":
+          description: One row per issuer and kind with a quantity.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Stock"}}
+            text/csv: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/reconciliation:
     get:
       operationId: reconcile
@@ -527,6 +547,8 @@ components:
       in: header
       description: Unique text per operation. Every retry with the same key and body refers to the same order.
       schema: {type: string, minLength: 1}
+    AsOf: {name: as_of, in: query, description: The time of a statement. One in the future gets status 400., schema: {$ref: "#/components/schemas/Time"}}
+    Format: {name: format, in: query, description: "A CSV file has one more row for each missing ledger, with the code in its column missing.", schema: {enum: [json, csv], default: json}}
     Fast: {name: fast, in: query, description: "If the order's mode is fast, do not wait for its issuer. The outcome then has depends_on.", schema: {type: boolean, default: false}}
     CancelKey: {name: key, in: query, description: "The key that signs. The default is the first of the order's signers that the token may sign for, or else the authority.", schema: {$ref: "#/components/schemas/OwnerName"}}
     AsHolder: {name: as_holder, in: query, description: Select the receipts that are locked to this key instead of those that it owns., schema: {type: boolean, default: false}}
@@ -1330,6 +1352,78 @@ components:
         held: {$ref: "#/components/schemas/Quantity"}
         difference: {$ref: "#/components/schemas/Quantity"}
         receipts: {type: array, items: {type: object}, description: The receipts that may be behind a difference.}
+    StatementScope:
+      type: object
+      required: [as_of, unavailable_ledgers, missing]
+      properties:
+        as_of: {$ref: "#/components/schemas/Time"}
+        unavailable_ledgers: {$ref: "#/components/schemas/Ledgers", description: The ledgers of missing.}
+        missing:
+          type: array
+          description: The statement is complete only if this is empty.
+          items:
+            type: object
+            required: [ledger, code, message]
+            properties:
+              ledger: {$ref: "#/components/schemas/Ledger"}
+              code: {enum: [unavailable, not_committed, pruned, retired]}
+              message: {type: string}
+        retired_ledgers: {$ref: "#/components/schemas/Ledgers"}
+        earlier_times:
+          type: object
+          description: By ledger number, the end of each part that ends before as_of because another ledger's clock was ahead.
+          additionalProperties: {$ref: "#/components/schemas/Time"}
+    HoldingsStatement:
+      type: object
+      allOf: [{$ref: "#/components/schemas/StatementScope"}]
+      required: [ledgers, receipt_count, totals_by_kind, receipts, next_cursor]
+      properties:
+        ledgers: {$ref: "#/components/schemas/Ledgers"}
+        receipt_count: {type: integer}
+        next_cursor: {type: "null"}
+        totals_by_kind:
+          type: array
+          items:
+            type: object
+            required: [kind, receipt_count, quantity, locked_quantity, frozen_quantity]
+            properties:
+              kind: {type: string}
+              receipt_count: {type: integer}
+              quantity: {$ref: "#/components/schemas/Milligrams"}
+              locked_quantity: {$ref: "#/components/schemas/Milligrams"}
+              frozen_quantity: {$ref: "#/components/schemas/Milligrams"}
+        receipts: {type: array, items: {$ref: "#/components/schemas/StatementReceipt"}}
+    StatementReceipt:
+      type: object
+      allOf: [{$ref: "#/components/schemas/ReceiptTerms"}]
+      required: [id, version, kind, quantity, backing, owner, owner_address, controller, status]
+      properties:
+        id: {$ref: "#/components/schemas/ReceiptID"}
+        version: {type: integer}
+        kind: {type: string}
+        quantity: {$ref: "#/components/schemas/Milligrams"}
+        backing: {$ref: "#/components/schemas/Receipt/properties/backing"}
+        owner: {type: string}
+        owner_address: {type: string}
+        controller: {$ref: "#/components/schemas/Ledger"}
+        status: {enum: [ACTIVE, OUTGOING], description: An OUTGOING receipt was in an order that had not settled.}
+        warrant: {$ref: "#/components/schemas/Receipt/properties/warrant"}
+    Stock:
+      type: object
+      allOf: [{$ref: "#/components/schemas/StatementScope"}]
+      required: [rows]
+      properties:
+        rows:
+          type: array
+          items:
+            type: object
+            required: [issuer, kind, quantity, locked, frozen]
+            properties:
+              issuer: {$ref: "#/components/schemas/Ledger"}
+              kind: {type: string}
+              quantity: {$ref: "#/components/schemas/Milligrams", description: Issued less redeemed.}
+              locked: {$ref: "#/components/schemas/Milligrams"}
+              frozen: {$ref: "#/components/schemas/Milligrams"}
     Reconciliation:
       type: object
       required: [balances, difference_count]

@@ -21,6 +21,13 @@ func (g *gateway) sumHoldings(views []*message.ReceiptView) map[string]any {
 }
 
 func (g *gateway) listHoldings(request *http.Request) (any, error) {
+	asOf, isCSV, err := parseStatementParameters(request)
+	if err != nil {
+		return nil, err
+	}
+	if !asOf.IsZero() || isCSV {
+		return g.getHoldingsStatement(request, asOf, isCSV)
+	}
 	list, err := parseListRequest(request)
 	if err != nil {
 		return nil, err

@@ -127,7 +127,7 @@ func AppendNewIDKeys(keys []uint64, orderID *receipt.OrderID, order *receipt.Par
 	return keys
 }
 
-// AppendEventOwnerKeys appends the keys of the owners and holders that event names, and the keys of AppendWarrantDigitKeys,
+// AppendEventOwnerKeys appends the keys of the owners and holders that event names, and Stock, Retirements and the keys of AppendWarrantDigitKeys,
 // which are not among the keys of the execution either.
 func AppendEventOwnerKeys(keys []uint64, event *message.Event) []uint64 {
 	if event.Kind == message.EventReadResult { // Anyone can cause one, and no feed has it.
@@ -147,10 +147,11 @@ func AppendEventOwnerKeys(keys []uint64, event *message.Event) []uint64 {
 			keys = append(keys, ForOwner(input.HolderPrefix[:]))
 		}
 	}
-	return AppendWarrantDigitKeys(keys, event)
+	return AppendWarrantDigitKeys(appendStatementEventKeys(keys, event), event)
 }
 
 // AppendRequestOwnerKeys appends the keys of the owners and named holders of request's inputs, which a source's events do not name.
+// It adds Stock if an input may be locked or frozen.
 func AppendRequestOwnerKeys(keys []uint64, request *message.Request) []uint64 {
 	if request.HasHolder() {
 		keys = append(keys, ForOwner(request.Holder[:]))
@@ -162,6 +163,9 @@ func AppendRequestOwnerKeys(keys []uint64, request *message.Request) []uint64 {
 		keys = appendNewOwner(keys, input.Owner[:])
 		if holder := input.GetNamedHolder(); holder != nil {
 			keys = append(keys, ForOwner(holder[:]))
+		}
+		if input.GetRule() != receipt.RuleOwner {
+			keys = append(keys, Stock)
 		}
 	}
 	return keys

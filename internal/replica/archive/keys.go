@@ -42,6 +42,7 @@ func ListIndexKeys(entry *storagetypes.Entry) []uint64 {
 	for author, encoded := range IterateMessages(deliveries, payload.Requests) {
 		collector.addStatement(author, encoded)
 	}
+	collector.keys = AppendEarlyDeliveryKeys(collector.keys, certified.Header.Time, deliveries)
 	deliveries = slices.DeleteFunc(deliveries, func(delivery *proof.Delivery) bool { return !compaction.HasProof(delivery) })
 	return gossip.AppendIndexKeys(collector.keys, deliveries)
 }

@@ -29,11 +29,17 @@ func (s *Service) handleFault(_ request, accused label.LedgerID) (response, erro
 }
 
 func (s *Service) handleTotals(request) (response, error) {
-	totals := auditquery.Totals{Height: s.config.Engine.GetReadPoint().Height, Outstanding: map[string]*big.Int{}, PeerHeights: s.config.ListPeerHeights()}
-	for _, total := range s.config.Ledger.ListIssuerTotals() {
-		totals.Outstanding[total.Kind] = new(big.Int).Sub(total.Issued, total.Redeemed)
-	}
+	totals := auditquery.Totals{Height: s.config.Engine.GetReadPoint().Height, Outstanding: s.listOutstanding(), PeerHeights: s.config.ListPeerHeights()}
 	return newJSONResponse(totals), nil
+}
+
+// listOutstanding needs the tables.
+func (s *Service) listOutstanding() map[string]*big.Int {
+	outstanding := map[string]*big.Int{}
+	for _, total := range s.config.Ledger.ListIssuerTotals() {
+		outstanding[total.Kind] = new(big.Int).Sub(total.Issued, total.Redeemed)
+	}
+	return outstanding
 }
 
 func (s *Service) handleDecisions(q request, subject proof.Subject) (response, error) {

@@ -17,6 +17,8 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
+	"github.com/tevora-clearing/tessera/internal/replica/statement"
+	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -69,6 +71,8 @@ type Config struct {
 	Keyring   *proof.Keyring
 	Verifier  signing.Verifier
 	GetStatus func() api.StatusResult
+	// Checkpoints may be nil.
+	Checkpoints storagetypes.CheckpointStore
 	// ListPeerHeights is that of channel.State.
 	ListPeerHeights func() []uint64
 	// IsUpgradeRunning returns api.WarrantMigration.IsRunning.
@@ -85,6 +89,8 @@ type Service struct {
 	subscriptionTable
 
 	feedBlocks   *lru.Cache[uint64, *feedBlock]
+	statements   *lru.Cache[statement.Selector, []api.StatementPage]
+	checkpoints  checkpointSchedule
 	observations observationCache
 	keys         keysCache
 }
@@ -92,7 +98,8 @@ type Service struct {
 // New returns an idle Service.
 func New(loop *eventloop.Loop, config Config) *Service {
 	feedBlocks, _ := lru.New[uint64, *feedBlock](feedCacheBlocks) // It fails only for a size below 1.
-	return &Service{feedBlocks: feedBlocks, scheduler: scheduler{
+	statements, _ := lru.New[statement.Selector, []api.StatementPage](statementCacheSize)
+	return &Service{feedBlocks: feedBlocks, statements: statements, scheduler: scheduler{
 		loop: loop, config: &config, accounts: map[receipt.PublicKey]*account{}, cancelable: map[session.Reply]*atomic.Bool{},
 	}}
 }

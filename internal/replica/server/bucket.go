@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/url"
 	"path/filepath"
 	"time"
 
@@ -62,18 +63,38 @@ func (c Config) buildBucketConfig(genesis *proof.Manifest, keyring *proof.Keyrin
 	return config, nil
 }
 
+// buildSigningConfig is buildBucketConfig with the Signer of self.
+func (c Config) buildSigningConfig(genesis *proof.Manifest, self *identity.Replica, logger *slog.Logger) (bucket.Config, error) {
+	config, err := c.buildBucketConfig(genesis, self.Keyring)
+	config.Signer, config.Logger = signature.NewSigner(self.Key), logger
+	// A key that is about to replace the replica's own is not in its keyring yet.
+	hasHadKey := config.IsOwnKey
+	config.IsOwnKey = func(key [32]byte) bool { return key == config.Signer.PublicKey() || hasHadKey(key) }
+	return config, err
+}
+
+// openCheckpoints returns the checkpoints for statements. They are in remote or, if that is nil, in the data directory.
+func (c Config) openCheckpoints(remote *bucket.Archive, genesis *proof.Manifest, self *identity.Replica, logger *slog.Logger) (*bucket.Checkpoints, error) {
+	if remote != nil {
+		return remote.GetCheckpoints(), nil
+	}
+	directory, err := filepath.Abs(filepath.Join(c.DataDirectory, "statements"))
+	if err != nil {
+		return nil, err
+	}
+	c.ArchiveURL, c.ArchiveCredentialsFile = (&url.URL{Scheme: "file", Path: directory}).String(), ""
+	config, err := c.buildSigningConfig(genesis, self, logger)
+	return bucket.NewLocalCheckpoints(config, directory), err
+}
+
 // openStore also returns the replica's bucket, or nil if it has none. The caller starts and closes that.
 func (c Config) openStore(volumes storage.FS, options storage.Options, self *identity.Replica, genesis *proof.Manifest) (*storage.Store, *bucket.Archive, error) {
 	var remote *bucket.Archive
 	if c.ArchiveURL != "" {
-		config, err := c.buildBucketConfig(genesis, self.Keyring)
+		config, err := c.buildSigningConfig(genesis, self, options.Logger)
 		if err != nil {
 			return nil, nil, err
 		}
-		config.Signer, config.Logger = signature.NewSigner(self.Key), options.Logger
-		// A key that is about to replace the replica's own is not in its keyring yet.
-		hasHadKey := config.IsOwnKey
-		config.IsOwnKey = func(key [32]byte) bool { return key == config.Signer.PublicKey() || hasHadKey(key) }
 		remote = bucket.New(config)
 		options.Remote = remote
 	}

@@ -208,6 +208,10 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 		Marks: marks, Verifier: self.Keyring.Verifier(), Tables: table.Options{Overflow: spilled}, Logger: s.logger, Options: replica.DefaultOptions(),
 		VerifyAuditor: self.VerifyAuditor, Trace: s.trace,
 	}
+	replicaConfig.Checkpoints, err = config.openCheckpoints(remote, genesis, self, logger)
+	if err != nil {
+		return err
+	}
 	clockFile := openClockFile(config.DataDirectory, s.logger)
 	defer clockFile.startSynchronizing()()
 	replicaConfig.ConfirmedTime = &clockFile.confirmedTime

@@ -16,7 +16,7 @@ import (
 const (
 	runSuffix = ".postings"
 	// IndexVersion must change with the encoding of runs or the keys of stored blocks: other runs are removed and rebuilt.
-	IndexVersion = "v2"
+	IndexVersion = "v3"
 	// runNameFormat holds a whole description, so that Open reads no run.
 	runNameFormat = "%020d_%d_%d_%d_" + IndexVersion + runSuffix
 	// A run is written once it has this many postings or blocks. They bound its

@@ -46,7 +46,7 @@ var (
 		"internal/replica",
 		"internal/replica/pacing",
 		"internal/replica/diskguard internal/replica/memoryguard internal/replica/mempool internal/replica/watch internal/replica/query internal/replica/detection internal/replica/upgrade internal/replica/statesync",
-		"internal/replica/execution internal/replica/heads internal/replica/session",
+		"internal/replica/execution internal/replica/statement internal/replica/heads internal/replica/session",
 		"internal/replica/archive",
 		"internal/replica/compaction",
 		"internal/replica/blockdata internal/replica/tracing",

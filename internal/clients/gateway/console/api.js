@@ -45,6 +45,17 @@ export function fetchResource(segments, parameters = {}, timeoutMs = DEFAULT_TIM
   return sendRequest(segments, { ...parameters, fail_fast: "true" }, { signal: AbortSignal.timeout(timeoutMs) });
 }
 
+/** Is fetchResource for a statement as CSV. @param {string[]} segments @param {Record<string, string>} parameters @returns {Promise<string>} */
+export function fetchCsv(segments, parameters) {
+  return fetchResource(segments, { ...parameters, format: "csv" });
+}
+
+/** @param {Response} response */
+function readBody(response) {
+  if (response.headers.get("Content-Type")?.startsWith("text/csv")) return response.text();
+  return response.json().catch(() => Promise.reject(new Error(`Status ${response.status} has no JSON body.`)));
+}
+
 /** Is fetchResource for an endpoint that checks a file. @param {string[]} segments @param {Blob} file @returns {Promise<unknown>} */
 export function postFile(segments, file) {
   return sendRequest(segments, {}, { method: "POST", body: file, signal: AbortSignal.timeout(DEFAULT_TIMEOUT_MS) });
@@ -55,7 +66,7 @@ async function sendRequest(segments, parameters, options) {
   const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
   const url = `v1/${segments.map(encodeURIComponent).join("/")}?${new URLSearchParams(parameters)}`;
   const body = await fetch(url, { ...options, headers: { Authorization: `Bearer ${token}` } })
-    .then((response) => response.json().catch(() => Promise.reject(new Error(`Status ${response.status} has no JSON body.`))))
+    .then(readBody)
     .catch((error) => ({ error: { code: "gateway_unavailable", message: error.message } }));
   if (!body.error) return body;
   if (body.error.code === "unauthorized" && token !== null && token === sessionStorage.getItem(TOKEN_STORAGE_KEY)) {

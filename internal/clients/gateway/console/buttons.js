@@ -17,9 +17,12 @@ export function createActionButton(text, action) {
 
 /** @param {string} text @param {string[]} segments @param {string} fileName @param {Record<string, string>} [parameters] */
 export function createDownloadButton(text, segments, fileName, parameters) {
-  return createActionButton(text, async () => {
-    const url = URL.createObjectURL(new Blob([JSON.stringify(await fetchResource(segments, parameters), null, 2)]));
-    createElement("a", { href: url, download: fileName }).click();
-    URL.revokeObjectURL(url);
-  });
+  return createActionButton(text, async () => saveFile(fileName, JSON.stringify(await fetchResource(segments, parameters), null, 2)));
+}
+
+/** @param {string} fileName @param {string} content */
+export function saveFile(fileName, content) {
+  const url = URL.createObjectURL(new Blob([content]));
+  createElement("a", { href: url, download: fileName }).click();
+  URL.revokeObjectURL(url);
 }

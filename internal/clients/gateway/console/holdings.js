@@ -115,6 +115,8 @@ function renderHoldings(owner, asHolder, firstPage) {
     createElement("h1", {}, `${asHolder ? "Locked to" : "Holdings of"} ${formatOwner(owner)}`, createCountBadge(firstPage)),
     createHint(
       asHolder ? createLink("holdings", owner, "Show what it owns") : createLink("holdings/holder", owner, "Show what is locked to it"),
+      " · ",
+      createLink("statement", owner, "Show a past time"),
     ),
     notices,
     ...renderListTotals({

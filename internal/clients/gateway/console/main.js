@@ -9,6 +9,7 @@ import { loadReceipt } from "./receipt.js";
 import { showLiveView } from "./refresh.js";
 import { loadSearch, selectSearchLocation } from "./search.js";
 import { createSignInSection } from "./sign_in.js";
+import { loadHoldingsStatement, loadStock } from "./statements.js";
 
 /** The location #/PAGE/[SCOPE/]ARGUMENT selects a page. @type {Map<string, (argument: string, scope: string) => Promise<View>>} */
 const PAGES = new Map(
@@ -18,6 +19,8 @@ const PAGES = new Map(
     review: loadOrderFile,
     warrant: loadSearch,
     holdings: loadHoldings,
+    statement: loadHoldingsStatement,
+    stock: loadStock,
     incidents: loadIncidentList,
     exposure: loadExposure,
   }),

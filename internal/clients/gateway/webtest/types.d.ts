@@ -273,3 +273,25 @@ interface GraphNode {
   severity: string;
   symbol: string;
 }
+
+interface StatementScope {
+  as_of: string;
+  missing: Failure[];
+  retired_ledgers?: number[];
+  earlier_times?: Record<string, string>;
+}
+
+interface StatementReceipt extends Pick<Receipt, "id" | "status" | "kind" | "quantity" | "lock" | "freeze" | "indivisible"> {
+  controller: number;
+}
+
+interface HoldingsStatement extends StatementScope {
+  ledgers: number[];
+  receipt_count: number;
+  totals_by_kind: Total[];
+  receipts: StatementReceipt[];
+}
+
+interface Stock extends StatementScope {
+  rows: { issuer: number; kind: string; quantity: string; locked: string; frozen: string }[];
+}

@@ -1,0 +1,148 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/clients/display"
+	"github.com/tevora-clearing/tessera/internal/clients/incident"
+	"github.com/tevora-clearing/tessera/internal/clients/termsform"
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+	"github.com/tevora-clearing/tessera/receipt"
+)
+
+func init() { registerCommand(newStockCommand) }
+
+// statementFlags are those that holdings and stock share.
+type statementFlags struct {
+	command              *cobra.Command
+	timeText, formatText string
+}
+
+func addStatementFlags(command *cobra.Command) *statementFlags {
+	flags := &statementFlags{command: command}
+	command.Flags().StringVar(&flags.timeText, "as-of", "", "past time in RFC 3339, such as 2027-03-31T23:59:59Z (default: now)")
+	command.Flags().StringVar(&flags.formatText, "format", "table", "table or csv")
+	return flags
+}
+
+func (f *statementFlags) isCSV() bool { return f.formatText == "csv" }
+
+// parseTime also checks the format. It returns the zero time for the present.
+func (f *statementFlags) parseTime(env *environment) (time.Time, error) {
+	switch {
+	case f.formatText != "table" && !f.isCSV():
+		return time.Time{}, newUsageError("--format is %q, expected table or csv", f.formatText)
+	case f.isCSV() && env.jsonOutput:
+		return time.Time{}, newUsageError("--format csv and --json exclude each other")
+	case !f.command.Flags().Changed("as-of"):
+		return time.Time{}, nil
+	}
+	asOf, err := termsform.ParseStatementTime(f.timeText)
+	if err != nil {
+		return asOf, newUsageError("--as-of: %v", err)
+	}
+	return asOf, nil
+}
+
+type csvStatement interface {
+	WriteCSV(io.Writer, *proof.Manifest) error
+}
+
+// printStatement fails after the output if a ledger's part is missing.
+func (s *session) printStatement(flags *statementFlags, statement csvStatement, scope display.StatementScope, writeText func(io.Writer)) (err error) {
+	manifest := s.client.Manifest()
+	if flags.isCSV() {
+		output := bufio.NewWriter(s.env.stdout)
+		err = cmp.Or(statement.WriteCSV(output, manifest), output.Flush())
+	} else {
+		err = s.env.printResult(statement, func(output io.Writer) {
+			fmt.Fprintf(output, "As of %s\n\n", scope.AsOf.Format(time.RFC3339Nano))
+			writeText(output)
+		})
+	}
+	for _, ledger := range slices.Sorted(maps.Keys(scope.EarlierTimes)) {
+		fmt.Fprintf(s.env.stderr, "The clock of %s was behind another, so its part ends at %s.\n", manifest.DescribeLedger(ledger), scope.EarlierTimes[ledger].Format(time.RFC3339Nano))
+	}
+	if !scope.Retired.IsEmpty() {
+		fmt.Fprintln(s.env.stderr, display.DescribeRetiredHoldings(manifest, scope.Retired))
+	}
+	if err != nil || len(scope.Missing) == 0 {
+		return err
+	}
+	var causes []string
+	for _, missing := range scope.Missing {
+		causes = append(causes, fmt.Sprintf("%s is missing (%s): %s", manifest.DescribeLedger(missing.Ledger), missing.Reason, missing.Message))
+	}
+	return fmt.Errorf("the statement is incomplete: %s", strings.Join(causes, "; "))
+}
+
+func formatDecimalSum(text string) string {
+	var sum incident.Quantity
+	sum.SetString(text, 10)
+	return formatSum(&sum)
+}
+
+func (s *session) printHoldingsStatement(ctx context.Context, flags *statementFlags, owner client.Owner, ledgers label.Set, asOf time.Time) error {
+	result, err := s.client.GetHoldingsStatement(ctx, owner, ledgers, asOf)
+	if err != nil {
+		return err
+	}
+	statement, d := display.NewHoldingsStatement(result, ledgers), s.newDescriber()
+	return s.printStatement(flags, &statement, statement.StatementScope, func(output io.Writer) {
+		rows, terms := make([][]string, len(statement.Receipts)), make([]*receipt.Terms, len(statement.Receipts))
+		for index, listed := range statement.Receipts {
+			terms[index] = result.Holdings[index].State.Terms
+			rows[index] = []string{
+				listed.ID.String(), listed.Kind, receipt.FormatQuantity(listed.Quantity), d.describeOwner(listed.Owner), d.manifest.DescribeLedger(listed.Controller), listed.Status,
+			}
+		}
+		d.writeTableWithTerms(output, []string{"RECEIPT", "KIND", "QUANTITY", "OWNER", "CONTROLLER", "STATUS"}, rows, terms)
+		fmt.Fprintf(output, "\nReceipts: %d\n", statement.ReceiptCount)
+		for _, total := range statement.Totals {
+			fmt.Fprintf(output, "%s: %s\n", escapeText(total.Kind), formatDecimalSum(total.Quantity))
+		}
+	})
+}
+
+func newStockCommand(env *environment) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "stock",
+		Short: "List what each issuer has outstanding, now or at a past time",
+		Long: "Lists, per issuer and kind, the quantity issued less redeemed, and how much of it is locked or frozen.\n" +
+			"It needs an auditor certificate, and exits with 1 if a ledger's part is missing.",
+		Args: cobra.NoArgs,
+	}
+	flags := addStatementFlags(command)
+	return env.setSessionAction(command, defaultListTimeout, func(ctx context.Context, s *session, _ []string) error {
+		asOf, err := flags.parseTime(env)
+		if err != nil {
+			return err
+		}
+		result, err := s.client.GetStock(ctx, asOf)
+		if err != nil {
+			return err
+		}
+		stock := display.NewStock(result)
+		return s.printStatement(flags, &stock, stock.StatementScope, func(output io.Writer) {
+			var rows [][]string
+			for _, row := range stock.Rows {
+				rows = append(rows, []string{
+					s.client.Manifest().DescribeLedger(row.Issuer), row.Kind, formatDecimalSum(row.Quantity), formatDecimalSum(row.Locked), formatDecimalSum(row.Frozen),
+				})
+			}
+			writeTable(output, []string{"ISSUER", "KIND", "QUANTITY", "LOCKED", "FROZEN"}, rows)
+		})
+	})
+}

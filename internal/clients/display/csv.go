@@ -1,0 +1,70 @@
+package display
+
+import (
+	"encoding/csv"
+	"errors"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
+)
+
+// EscapeCell prefixes an apostrophe to text that a spreadsheet would take for a formula or a number.
+func EscapeCell(text string) string {
+	_, err := strconv.ParseFloat(text, 64)
+	if !errors.Is(err, strconv.ErrSyntax) || strings.IndexAny(strings.TrimSpace(text), "=+-@") == 0 {
+		return "'" + text
+	}
+	return text
+}
+
+func formatLedgerCells(manifest *proof.Manifest, ledger label.LedgerID) (number, operator string) {
+	return strconv.Itoa(int(ledger)), EscapeCell(manifest.Ledgers[ledger].Operator)
+}
+
+// WriteCSV writes one row for each receipt. It adds one for each missing ledger, so that a saved file shows that it is incomplete.
+func (s *HoldingsStatement) WriteCSV(output io.Writer, manifest *proof.Manifest) error {
+	writer := csv.NewWriter(output)
+	header := strings.Split("id,version,kind,quantity,owner_address,status,lock_holder,lock_purpose,freeze_reference,warrant,controller,operator,missing", ",")
+	_ = writer.Write(header) // Error reports a failure.
+	for index := range s.Receipts {
+		listed := &s.Receipts[index]
+		var holder, purpose, reference, warrant string
+		if listed.Lock != nil {
+			holder, purpose = listed.Lock.HolderAddress.String(), listed.Lock.Purpose
+		}
+		if listed.Freeze != nil {
+			reference = EscapeCell(listed.Freeze.Reference)
+		}
+		if listed.Warrant != nil {
+			warrant = EscapeCell(listed.Warrant.Number)
+		}
+		controller, operator := formatLedgerCells(manifest, listed.Controller)
+		_ = writer.Write([]string{
+			EscapeCell(listed.ID.String()), strconv.FormatUint(listed.Version, 10), EscapeCell(listed.Kind), strconv.FormatUint(listed.Quantity, 10),
+			listed.OwnerAddress, listed.Status, holder, purpose, reference, warrant, controller, operator, "",
+		})
+	}
+	for _, missing := range s.Missing {
+		controller, operator := formatLedgerCells(manifest, missing.Ledger)
+		_ = writer.Write(append(make([]string, len(header)-3), controller, operator, string(missing.Reason)))
+	}
+	writer.Flush()
+	return writer.Error()
+}
+
+// WriteCSV is like that of HoldingsStatement.
+func (s *Stock) WriteCSV(output io.Writer, manifest *proof.Manifest) error {
+	rows := [][]string{{"issuer", "kind", "quantity", "locked", "frozen", "operator", "missing"}}
+	for _, row := range s.Rows {
+		issuer, operator := formatLedgerCells(manifest, row.Issuer)
+		rows = append(rows, []string{issuer, EscapeCell(row.Kind), row.Quantity, row.Locked, row.Frozen, operator, ""})
+	}
+	for _, missing := range s.Missing {
+		issuer, operator := formatLedgerCells(manifest, missing.Ledger)
+		rows = append(rows, []string{issuer, "", "", "", "", operator, string(missing.Reason)})
+	}
+	return csv.NewWriter(output).WriteAll(rows)
+}
