@@ -19,6 +19,8 @@ type decision struct {
 	submittedAt time.Duration
 	// height is that of the block that saved the order, or 0.
 	height uint64
+	// blockTime is the time of that block, or 0.
+	blockTime receipt.Timestamp
 }
 
 // output is a state that a saved order produced. Restorations raise its version
@@ -110,6 +112,10 @@ func checkCalls(calls []call, facts networkFacts) report {
 			c.checkListing(recorded)
 		case callHistory:
 			c.checkHistory(recorded)
+		case callStatement:
+			c.checkStatement(recorded)
+		case callStock:
+			c.checkStock(recorded)
 		case callGetPolicy:
 			c.checkPolicyRead(recorded)
 		case callReconcile:
@@ -137,7 +143,7 @@ func (c *checker) collectDecisions(calls []call) {
 		}
 		lastCalls[recorded.Kind][recorded.OrderID] = recorded
 		decided := cmp.Or(c.decisions[recorded.OrderID], &decision{call: recorded, submittedAt: recorded.Start})
-		decided.height = max(decided.height, recorded.Height)
+		decided.height, decided.blockTime = max(decided.height, recorded.Height), max(decided.blockTime, recorded.BlockTime)
 		c.decisions[recorded.OrderID], decided.submittedAt = decided, min(decided.submittedAt, recorded.Start)
 		if decided.Status == client.Pending {
 			decided.call = recorded

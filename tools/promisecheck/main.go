@@ -141,8 +141,8 @@ func (o *options) listExpectedRules() []rule {
 	}
 	for optional, isEnabled := range map[rule]bool{
 		ruleIsolation: o.hasOutages, ruleUnverified: o.hasOutages, ruleRetirement: o.hasRetirement, ruleOpenOrder: o.hasRetirement && o.lotCount > 0,
-		ruleRetention: o.keepsAllHistory(),
-		rulePolicy:    o.hasPolicyChanges, ruleOldDisk: o.hasOldDisks, ruleOverload: o.overloadRate > 0, ruleCompaction: o.hasCompaction,
+		ruleRetention: o.keepsAllHistory(), ruleStatement: o.keepsAllHistory(),
+		rulePolicy: o.hasPolicyChanges, ruleOldDisk: o.hasOldDisks, ruleOverload: o.overloadRate > 0, ruleCompaction: o.hasCompaction,
 	} {
 		if isEnabled {
 			expected = append(expected, optional)

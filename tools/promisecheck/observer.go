@@ -40,6 +40,7 @@ func (r *recorder) startObservers(loops *loopGroup) {
 			return nil
 		})
 	}
+	loops.startLoop(2*time.Second, r.recordRecentStatement)
 	loops.startLoop(maxGatewayLifetime, func() error { return r.gateways[0].restartProcess(r.ctx) })
 }
 

@@ -59,6 +59,7 @@ func recordCalls(ctx context.Context, cluster *chaos.Cluster, faults []chaos.Fau
 	facts.logStarts, err = logStarts, errors.Join(err, logError)
 	r.recordFinalState()
 	cash.recordFinalCash()
+	err = errors.Join(err, r.recordFinalStatements())
 	if o.hasRetirement {
 		err = errors.Join(err, r.recordRetirement(cluster, facts.dishonest.Members(), o))
 	}

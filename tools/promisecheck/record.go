@@ -31,6 +31,8 @@ const (
 	callProof          callKind = "proof"
 	callHoldings       callKind = "holdings"
 	callExposure       callKind = "exposure"
+	callStatement      callKind = "statement"
+	callStock          callKind = "stock"
 	callHistory        callKind = "history"
 	callFeed           callKind = "feed"
 	callEvidence       callKind = "evidence"
@@ -121,6 +123,13 @@ type call struct {
 	RegisteredBy label.Set `json:",omitzero"`
 	// Height is that of the block that saved the order. Only the SDK reports it.
 	Height uint64 `json:",omitzero"`
+	// BlockTime is the time of that block.
+	BlockTime receipt.Timestamp `json:",omitzero"`
+	// AsOf, EarlierTimes, States and Stock belong to a statement.
+	AsOf         receipt.Timestamp            `json:",omitzero"`
+	EarlierTimes map[label.LedgerID]time.Time `json:",omitempty"`
+	States       []receipt.State              `json:",omitempty"`
+	Stock        map[label.LedgerID]stockRow  `json:",omitempty"`
 	// IsShed reports that the only submission of an order failed with client.ErrOverloaded.
 	IsShed bool `json:",omitzero"`
 	// IsPruned reports that an archive did not cover the call.

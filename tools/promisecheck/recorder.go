@@ -166,7 +166,7 @@ func (c *call) setOutcome(outcome client.Outcome, err error) error {
 	c.Status, c.Reason, c.Views = outcome.Status, outcome.Reason.String(), outcome.Receipts
 	c.DependsOn, c.IsDestinationRetired = outcome.DependsOn, outcome.IsDestinationRetired
 	if outcome.Status == client.Saved {
-		c.Height = outcome.Proof().Certified.Header.Height
+		c.Height, c.BlockTime = outcome.Proof().Certified.Header.Height, outcome.Proof().Certified.Header.Time
 	}
 	for _, registration := range outcome.ListRegistrationProofs() {
 		c.RegisteredBy.Add(registration.Certified.Header.Ledger)

@@ -24,6 +24,7 @@ const (
 	ruleFinalOutcome  rule = "final_outcome"
 	ruleTaint         rule = "taint"
 	ruleListing       rule = "listing"
+	ruleStatement     rule = "statement"
 	ruleHistory       rule = "history"
 	ruleFeed          rule = "feed"
 	ruleReconcile     rule = "reconcile"

@@ -41,7 +41,7 @@ func TestSubscriptionEndsWithItsSignature(t *testing.T) {
 
 func TestCertifiedReadIsNoOwnerActivity(t *testing.T) {
 	state := receipt.State{Owner: seller, Kind: "copper/A", Backing: receipt.Backing{{Quantity: 1}}}
-	for kind, expectedCount := range map[message.EventKind]int{message.EventReadResult: 0, message.EventIssued: 1} {
+	for kind, expectedCount := range map[message.EventKind]int{message.EventReadResult: 0, message.EventIssued: 2} { // The second key is indexkey.Stock.
 		event := message.Event{Kind: kind, Warrants: make([]message.WarrantDetails, 1), Receipts: []message.ReceiptView{{Status: message.StatusActive, State: state, Label: label.New(0)}}}
 		if keys := archive.AppendOwnerKeys(nil, nil, codec.AppendBytes(nil, event.AppendTo(nil))); len(keys) != expectedCount {
 			t.Errorf("an event of kind %v has %d owner keys, expected %d", kind, len(keys), expectedCount)

@@ -142,6 +142,22 @@ test("issues, transfers, merges, reads a label, endorses, splits and redeems", a
   assert.equal((await callApi("reconcile")).difference_count, 0);
 });
 
+test("statements follow the limits of a token", async (context) => {
+  const [owner, profile] = await createLimitedOwner(context);
+  const as_of = new Date().toISOString();
+  const stock = await callApi("getStock", { parameters: { as_of } });
+  assert.deepEqual(stock.missing, []);
+  assert.ok(stock.rows.length > 0);
+  await callApi("getStock", { profile, status: 403 });
+  const { address: other } = await callApi("createKey", { body: { name: `other-${randomUUID().slice(0, 8)}` } });
+  await callApi("listHoldings", { parameters: { owner: other, as_of }, profile, status: 403 });
+  await callApi("listHoldings", { parameters: { owner, as_of, limit: "1" }, profile, status: 400 });
+  network.runCommand("issue", "--ledger", "0", "--owner", owner, "--kind", "tin/A", "--quantity", "1t", "--warrant", randomUUID());
+  assert.equal((await callApi("listHoldings", { parameters: { owner, as_of }, profile })).receipt_count, 0);
+  const later = await callApi("listHoldings", { parameters: { owner, as_of: new Date().toISOString() }, profile });
+  assert.equal(later.receipts[0].quantity, "1000000000");
+});
+
 /**
  * Returns a new owner, and the gateway with a token for only its key, which lasts until the test ends.
  * @param {import("node:test").TestContext} context @returns {Promise<[string, {url: string, token: string}]>}

@@ -1,4 +1,4 @@
-package cli
+package display
 
 import "testing"
 
@@ -6,8 +6,8 @@ func TestEscapeCell(t *testing.T) {
 	for text, expected := range map[string]string{
 		"copper/A": "copper/A", "00ab": "00ab", "": "", "=1+1": "'=1+1", " @SUM(A1)": "' @SUM(A1)", "0012": "'0012", "12e34567": "'12e34567",
 	} {
-		if actual := escapeCell(text); actual != expected {
-			t.Errorf("escapeCell(%q) is %q, expected %q", text, actual, expected)
+		if actual := EscapeCell(text); actual != expected {
+			t.Errorf("EscapeCell(%q) is %q, expected %q", text, actual, expected)
 		}
 	}
 }
