@@ -121,7 +121,7 @@ provider's checks and by queries, and only losses and truncations by the listing
 
 ## What statements need
 
-`holdings --as-of` and `stock --as-of` are not built. They must take a time that does not grow with the history, and the formats allow this design:
+This was the plan for `holdings --as-of` and `stock --as-of`; [statements](statements.md) has what was built. They must take a time that does not grow with the history, and the formats allow this design:
 
 1. **Time to height.** `archive.FindHeightBefore` does that for each ledger.
 2. **Checkpoints.** Replaying an owner's postings grows with that owner's history, in either direction. So each replica stores a checkpoint of its live receipts, sorted by the hash of

@@ -29,7 +29,8 @@ const sampleCount = 9
 
 var (
 	binaryPath   = flag.String("binary", "bin/tessera", "the tessera executable")
-	receiptCount = flag.Int("receipts", 5000, "live receipts, all of which trade")
+	receiptCount = flag.Int("receipts", 5000, "live receipts")
+	hotPercent   = flag.Int("hot-percent", 100, "share of the receipts that get most trades")
 	rate         = flag.Int("rate", 4000, "transfers per second")
 	seconds      = flag.Int("seconds", 20, "duration of the load")
 	delay        = flag.Duration("delay", 30*time.Millisecond, "added to each request to the bucket")
@@ -74,8 +75,8 @@ func runExperiment(ctx context.Context) (err error) {
 	}
 	defer func() { _, _ = runScript("TESSERA devnet down") }()
 	if _, err := runScript(fmt.Sprintf(`TESSERA devnet up --detach --ledgers 2 %s
-		TESSERA bench generate --ledgers 2 --receipts %d --hot-percent 100 --only-orders --rate %d --seconds %d | TESSERA bench run --trace - >&2`,
-		flags, *receiptCount, *rate, *seconds)); err != nil {
+		TESSERA bench generate --ledgers 2 --receipts %d --hot-percent %d --only-orders --rate %d --seconds %d | TESSERA bench run --trace - >&2`,
+		flags, *receiptCount, *hotPercent, *rate, *seconds)); err != nil {
 		return err
 	}
 	loadEnd := time.Now()

@@ -87,6 +87,13 @@ func TestStatementsEqualReplay(t *testing.T) {
 	}
 	requireNoError(t, network.KillReplica(proof.ReplicaID{}))
 	model.requireReplays(4)
+	waitUntil(t, func() error {
+		model.readStock(time.Time{})
+		if (&bucketNetwork{owner: model.owner, Network: network}).countLogLines(1, "skipping a damaged checkpoint") == 0 {
+			return errors.New("replica 1 has read no damaged checkpoint")
+		}
+		return nil
+	})
 }
 
 func TestStatementsFromObjectStorage(t *testing.T) {
@@ -115,6 +122,7 @@ func TestStatementsOfPrunedLedger(t *testing.T) {
 	requireNoError(t, err)
 	requireMissing(t, statement.StatementScope, 0, client.MissingPruned)
 	requireDeepEqual(t, "current stock", model.readStock(time.Time{}), sumStock(model.replayTrace(receipt.Never)))
+	model.requireReplay(receipt.NewTimestamp(time.Now())) // Only the new checkpoint has these receipts.
 }
 
 func requireMissing(t *testing.T, scope client.StatementScope, ledger label.LedgerID, reason client.MissingReason) {

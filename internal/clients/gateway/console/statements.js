@@ -1,8 +1,8 @@
 import { fetchCsv, fetchResource } from "./api.js";
 import { createActionButton, saveFile } from "./buttons.js";
 import { createBadge, createElement, createHint, createIdLink, createLink, createNotice, createSection, groupBadges } from "./elements.js";
-import { formatLedger, formatLedgers, formatOwner, formatQuantity, formatReceiptCount } from "./names.js";
 import { listRemainingLedgers } from "./faults.js";
+import { formatLedger, formatLedgers, formatOwner, formatQuantity, formatReceiptCount } from "./names.js";
 import { createRetiredHoldingsNotice } from "./retirement.js";
 import { createTable } from "./tables.js";
 import { createTotals } from "./totals.js";

@@ -15,7 +15,7 @@ test("the console shows past holdings and stock, and names a missing ledger", as
   await network.start("--ledgers", "2");
   const { address } = network.runCommand("key", "create", "alice");
   network.runCommand("key", "create", "bob");
-  const flags = ["--ledger", "0", "--owner", "alice", "--kind", "=<b>tin</b>", "--quantity", "25t", "--warrant", "W-1"];
+  const flags = ["--ledger", "0", "--owner", "alice", "--kind", "=<b>tin/A", "--quantity", "25t", "--warrant", "W-1"];
   const [{ id }] = network.runCommand("issue", ...flags).receipts;
   const beforeSale = Date.now();
   network.runCommand("transfer", id, "--to-ledger", "1", "--from-owner", "alice", "--to-owner", "bob");
@@ -27,13 +27,13 @@ test("the console shows past holdings and stock, and names a missing ledger", as
   await tab.getSection("Receipts at that time").locator(`a[href$="${id}"]`).waitFor();
   const download = page.waitForEvent("download");
   await page.getByRole("button", { name: "Download CSV" }).click();
-  assert.match(readFileSync(await (await download).path(), "utf8"), /,0,'=<b>tin<\/b>,25000000000,/);
+  assert.match(readFileSync(await (await download).path(), "utf8"), /,0,'=<b>tin\/A,25000000000,/);
   await page.getByLabel("As of (UTC)").fill("2001-01-01T00:00:01");
   await page.getByRole("button", { name: "Show", exact: true }).click();
   await tab.waitForText("0 receipts");
 
   await tab.openPage("stock");
-  await tab.getSection("Issued less redeemed").getByText("=<b>tin</b>").waitFor();
+  await tab.getSection("Issued less redeemed").getByText("=<b>tin/A").waitFor();
   network.killLedger(1);
   await tab.openPage(`stock/${beforeSale}`);
   await tab.waitForText("is down or cannot read its history");
