@@ -87,7 +87,8 @@ func runExperiment(ctx context.Context) (err error) {
 	return errors.Join(timeStatements(ctx, profile, exposure, loadEnd, &requestCount), printStoredBytes(ctx, server))
 }
 
-// timeStatements asks for evenly spaced times, of the owners with the most and with the median number of receipts.
+// timeStatements asks for evenly spaced times in the first half of the load, whose blocks have left the disks.
+// Its owners are those with the most and with the median number of receipts.
 func timeStatements(ctx context.Context, profile string, exposure []byte, loadEnd time.Time, requestCount *atomic.Int64) error {
 	var listed struct {
 		Receipts []struct{ Owner receipt.PublicKey }
@@ -98,7 +99,8 @@ func timeStatements(ctx context.Context, profile string, exposure []byte, loadEn
 	counts := map[receipt.PublicKey]int{}
 	var owners []receipt.PublicKey
 	for _, exposed := range listed.Receipts {
-		if counts[exposed.Owner]++; counts[exposed.Owner] == 1 {
+		counts[exposed.Owner]++
+		if counts[exposed.Owner] == 1 {
 			owners = append(owners, exposed.Owner)
 		}
 	}
@@ -113,7 +115,8 @@ func timeStatements(ctx context.Context, profile string, exposure []byte, loadEn
 		var rowCount int
 		requestCount.Store(0)
 		for index := range sampleCount {
-			asOf := loadEnd.Add(-time.Duration(*seconds) * time.Second * time.Duration(3*index+caseIndex+1) / (3*sampleCount + 2))
+			span := time.Duration(*seconds) * time.Second / 2
+			asOf := loadEnd.Add(-span - span*time.Duration(3*index+caseIndex+1)/(3*sampleCount+2))
 			start := time.Now()
 			rowCount, err = readStatement(ctx, sdk, []receipt.PublicKey{{}, owners[len(owners)/2], owners[0]}[caseIndex], asOf)
 			if err != nil {

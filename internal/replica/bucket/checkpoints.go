@@ -25,6 +25,8 @@ const (
 	// listedCheckpointCount bounds the damaged checkpoints that a statement skips before it replays the whole archive.
 	listedCheckpointCount = 8
 	concurrentPartReads   = 8
+	// maxCheckpointParts bounds the requests that a forged name causes. It exceeds the parts of a state that fits in memory.
+	maxCheckpointParts = 1 << 14
 )
 
 // Checkpoints implements storagetypes.CheckpointStore with signed objects. No root lists them: an earlier checkpoint replaces a lost one.
@@ -49,7 +51,7 @@ func formatCheckpointName(checkpoint storagetypes.Checkpoint) string {
 func parseCheckpointName(name string) (checkpoint storagetypes.Checkpoint, isValid bool) {
 	_, err := fmt.Sscanf(path.Base(name), checkpointNameFormat, &checkpoint.EndHeight, &checkpoint.BaseHeight, &checkpoint.StartTime, &checkpoint.PartCount)
 	checkpoint.EndHeight = math.MaxUint64 - checkpoint.EndHeight
-	return checkpoint, err == nil
+	return checkpoint, err == nil && checkpoint.PartCount <= maxCheckpointParts
 }
 
 func formatScanName(checkpoint storagetypes.Checkpoint) string {
@@ -141,24 +143,26 @@ func (c *Checkpoints) ListCheckpoints(maxHeight uint64) (checkpoints []storagety
 
 // ReadShard implements storagetypes.CheckpointStore.
 func (c *Checkpoints) ReadShard(checkpoint storagetypes.Checkpoint, shardIndex int, visit func([]byte) error) ([]byte, error) {
-	metadata, err := c.archive.readSigned(formatCheckpointName(checkpoint)) // Its signature proves the name.
-	if err == nil {
-		var reads errgroup.Group
-		var visitMutex sync.Mutex
-		reads.SetLimit(concurrentPartReads)
-		for partIndex := range checkpoint.PartCount {
-			reads.Go(func() error {
-				shard, err := c.readPartShard(formatCheckpointPartName(checkpoint, partIndex), shardIndex)
-				if err != nil {
-					return err
-				}
-				visitMutex.Lock()
-				defer visitMutex.Unlock()
-				return visit(shard)
-			})
-		}
-		err = reads.Wait()
+	var reads errgroup.Group
+	var metadata []byte
+	var visitMutex sync.Mutex
+	reads.SetLimit(concurrentPartReads)
+	reads.Go(func() (err error) {
+		metadata, err = c.archive.readSigned(formatCheckpointName(checkpoint)) // Its signature proves the name.
+		return err
+	})
+	for partIndex := range checkpoint.PartCount {
+		reads.Go(func() error {
+			shard, err := c.readPartShard(formatCheckpointPartName(checkpoint, partIndex), shardIndex)
+			if err != nil {
+				return err
+			}
+			visitMutex.Lock()
+			defer visitMutex.Unlock()
+			return visit(shard)
+		})
 	}
+	err := reads.Wait()
 	if isDamage(err) {
 		c.archive.config.Logger.Warn("skipping a damaged checkpoint for statements", "end_height", checkpoint.EndHeight, "error", err)
 		return nil, fmt.Errorf("%w: %w", storagetypes.ErrCorrupt, err)

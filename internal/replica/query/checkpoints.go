@@ -21,13 +21,17 @@ const (
 	minCheckpointPause = time.Second
 	// checkpointRetryDivisor shortens the interval after a failure.
 	checkpointRetryDivisor = 8
+	intervalShareCount     = 1000
 )
 
 // checkpointSchedule decides when a replica scans its receipts for statements.
 type checkpointSchedule struct {
 	committedBytes, intervalBytes int64
 	isRunning                     bool
-	nextStartAt                   clock.Instant
+	// firstIntervalShare, in units of 1/intervalShareCount, shortens the first interval after a start. It is
+	// uniformly distributed, so frequent restarts change neither the mean interval nor the bytes.
+	firstIntervalShare int64
+	nextStartAt        clock.Instant
 }
 
 // RecordBlock starts a checkpoint if one is due after a committed block of sizeBytes, with its events.
@@ -35,7 +39,7 @@ func (s *Service) RecordBlock(sizeBytes, receiptCount int) {
 	schedule := &s.checkpoints
 	schedule.committedBytes += int64(sizeBytes)
 	schedule.intervalBytes = max(minCheckpointIntervalBytes, checkpointIntervalBytesPerReceipt*int64(receiptCount))
-	if schedule.committedBytes >= schedule.intervalBytes {
+	if schedule.committedBytes >= schedule.intervalBytes-schedule.intervalBytes/intervalShareCount*schedule.firstIntervalShare {
 		s.maybeStartCheckpoint()
 	}
 }
@@ -45,7 +49,7 @@ func (s *Service) maybeStartCheckpoint() {
 	if s.config.Checkpoints == nil || schedule.isRunning || s.loop.Now() < schedule.nextStartAt || !s.config.Consensus.CanServeReads() {
 		return
 	}
-	schedule.isRunning, schedule.committedBytes = true, 0
+	schedule.isRunning, schedule.committedBytes, schedule.firstIntervalShare = true, 0, 0
 	s.loop.RunInBackground(func() {}, func() { s.scanCheckpointRange(nil, 0) }) // The caller may be inside a commit.
 }
 

@@ -99,7 +99,8 @@ type Service struct {
 func New(loop *eventloop.Loop, config Config) *Service {
 	feedBlocks, _ := lru.New[uint64, *feedBlock](feedCacheBlocks) // It fails only for a size below 1.
 	statements, _ := lru.New[statement.Selector, []api.StatementPage](statementCacheSize)
-	return &Service{feedBlocks: feedBlocks, statements: statements, scheduler: scheduler{
+	checkpoints := checkpointSchedule{firstIntervalShare: int64(loop.WallTime()) % intervalShareCount} // The microseconds serve as a random number.
+	return &Service{feedBlocks: feedBlocks, statements: statements, checkpoints: checkpoints, scheduler: scheduler{
 		loop: loop, config: &config, accounts: map[receipt.PublicKey]*account{}, cancelable: map[session.Reply]*atomic.Bool{},
 	}}
 }

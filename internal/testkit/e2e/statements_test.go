@@ -114,7 +114,7 @@ func TestStatementsOfPrunedLedger(t *testing.T) {
 	model := newStatementModel(user, 2)
 	model.issueTraced(1, 0)
 	model.tradeReceipt(mathrand.New(mathrand.NewPCG(1, 0)))
-	model.issueReceipts(0, 1000) // With this many receipts, no checkpoint is due before the pruning.
+	model.issueReceipts(0, 1000) // With this many receipts, checkpoints are further apart than the archive is long.
 	model.issueReceipts(0, 1000)
 	asOf := time.Now()
 	(&bucketNetwork{owner: model.owner, Network: network}).evictSamples()
