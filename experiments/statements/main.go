@@ -25,7 +25,7 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-const sampleCount = 9
+const sampleCount = 5
 
 var (
 	binaryPath   = flag.String("binary", "bin/tessera", "the tessera executable")
@@ -80,16 +80,22 @@ func runExperiment(ctx context.Context) (err error) {
 		return err
 	}
 	loadEnd := time.Now()
-	exposure, err := runScript("sleep 20; TESSERA devnet down >&2; TESSERA devnet up --detach >&2; TESSERA exposure 0 --json") // The restart empties the caches.
+	exposure, err := runScript("sleep 20; TESSERA exposure 0 --json")
 	if err != nil {
 		return err
 	}
-	return errors.Join(timeStatements(ctx, profile, exposure, loadEnd, &requestCount), printStoredBytes(ctx, server))
+	openColdClient := func() (*client.Client, error) {
+		if _, err := runScript("TESSERA devnet down; TESSERA devnet up --detach; sleep 1"); err != nil {
+			return nil, err
+		}
+		return client.Open(profile)
+	}
+	return errors.Join(timeStatements(ctx, openColdClient, exposure, loadEnd, &requestCount), printStoredBytes(ctx, server))
 }
 
 // timeStatements asks for evenly spaced times in the first half of the load, whose blocks have left the disks.
-// Its owners are those with the most and with the median number of receipts.
-func timeStatements(ctx context.Context, profile string, exposure []byte, loadEnd time.Time, requestCount *atomic.Int64) error {
+// All replicas restart before each, which empties their caches. Its owners are those with the most and with the median number of receipts.
+func timeStatements(ctx context.Context, openColdClient func() (*client.Client, error), exposure []byte, loadEnd time.Time, requestCount *atomic.Int64) error {
 	var listed struct {
 		Receipts []struct{ Owner receipt.PublicKey }
 	}
@@ -105,27 +111,28 @@ func timeStatements(ctx context.Context, profile string, exposure []byte, loadEn
 		}
 	}
 	slices.SortFunc(owners, func(a, b receipt.PublicKey) int { return counts[b] - counts[a] })
-	sdk, err := client.Open(profile)
-	if err != nil {
-		return err
-	}
-	defer sdk.Close()
 	for caseIndex, name := range []string{"stock", "median owner", "largest owner"} {
 		var durations []time.Duration
 		var rowCount int
-		requestCount.Store(0)
+		var totalRequests int64
 		for index := range sampleCount {
 			span := time.Duration(*seconds) * time.Second / 2
 			asOf := loadEnd.Add(-span - span*time.Duration(3*index+caseIndex+1)/(3*sampleCount+2))
-			start := time.Now()
-			rowCount, err = readStatement(ctx, sdk, []receipt.PublicKey{{}, owners[len(owners)/2], owners[0]}[caseIndex], asOf)
+			sdk, err := openColdClient()
 			if err != nil {
 				return err
 			}
-			durations = append(durations, time.Since(start).Round(time.Millisecond))
+			requestCount.Store(0)
+			start := time.Now()
+			rowCount, err = readStatement(ctx, sdk, []receipt.PublicKey{{}, owners[len(owners)/2], owners[0]}[caseIndex], asOf)
+			durations, totalRequests = append(durations, time.Since(start).Round(time.Millisecond)), totalRequests+requestCount.Load()
+			sdk.Close()
+			if err != nil {
+				return err
+			}
 		}
 		slices.Sort(durations)
-		fmt.Printf("%s: %d rows, median %v, all %v, %d requests each\n", name, rowCount, durations[sampleCount/2], durations, requestCount.Load()/sampleCount)
+		fmt.Printf("%s: %d rows, median %v, all %v, %d requests each\n", name, rowCount, durations[sampleCount/2], durations, totalRequests/sampleCount)
 	}
 	return nil
 }

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io/fs"
 	mathrand "math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -106,6 +108,19 @@ func TestStatementsFromObjectStorage(t *testing.T) {
 	n.evictSamples()
 	n.wipeReplica(0)
 	model.requireReplays(6)
+	if objects.Server == nil {
+		return
+	}
+	prefix := "/ledger-0-"
+	objects.Proxy.SetFault(func(response http.ResponseWriter, request *http.Request) bool {
+		isRefused := strings.Contains(request.URL.Path+request.URL.Query().Get("prefix"), prefix)
+		if isRefused {
+			response.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return isRefused
+	})
+	result := user.requireExitCode(1, "stock", "--as-of", model.trace[0].blockTime.String(), "--timeout", "15s")
+	requireContains(t, result.stderr, model.sdk.Manifest().DescribeLedger(0)+" is missing (unavailable)")
 }
 
 func TestStatementsOfPrunedLedger(t *testing.T) {
