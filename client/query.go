@@ -50,8 +50,13 @@ func (c *Client) Query(ctx context.Context, ledger label.LedgerID, kind string, 
 // QueryMatching returns an answer that f+1 replicas of ledger gave byte for
 // byte, and so at least one honest replica. It retries like Query.
 func (c *Client) QueryMatching(ctx context.Context, ledger label.LedgerID, kind string, body []byte) (matching []byte, err error) {
+	return c.queryMatchingWithDelay(ctx, ledger, kind, body, nextReplicaDelay)
+}
+
+// queryMatchingWithDelay asks a further replica after each nextDelay without an answer.
+func (c *Client) queryMatchingWithDelay(ctx context.Context, ledger label.LedgerID, kind string, body []byte, nextDelay time.Duration) (matching []byte, err error) {
 	answers := map[uint8][]byte{}
-	err = c.collectAnswers(ctx, ledger, kind, body, proof.MaxFaultyReplicas+1, nextReplicaDelay, func(replicaIndex uint8, answer []byte) error {
+	err = c.collectAnswers(ctx, ledger, kind, body, proof.MaxFaultyReplicas+1, nextDelay, func(replicaIndex uint8, answer []byte) error {
 		answers[replicaIndex] = answer
 		var agreeing tracking.ReplicaSet
 		for index, other := range answers {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
+	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -19,6 +20,9 @@ import (
 
 // maxStatementPages bounds what a dishonest ledger can make a client hold, to about 1 GiB of pages.
 const maxStatementPages = 1024
+
+// nextReplayDelay is long, because a replay can take seconds, and the query for the cut has already put a silent replica last.
+const nextReplayDelay = 8 * time.Second
 
 // MissingReason says why a statement lacks a ledger's part.
 type MissingReason string
@@ -128,7 +132,11 @@ func (c *Client) readStatementPages(ctx context.Context, cut *statementCut, kind
 		if err != nil {
 			return part, err
 		}
-		page, err := queryMatchingJSON[api.StatementPage](ctx, c, ledger, kind, encodeQuery(query))
+		var page api.StatementPage
+		answer, err := c.queryMatchingWithDelay(ctx, ledger, kind, encodeQuery(query), nextReplayDelay)
+		if err == nil {
+			err = boundedjson.Unmarshal(answer, &page)
+		}
 		if err != nil {
 			return part, err
 		}
