@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"
 	"github.com/tevora-clearing/tessera/internal/devnet"
@@ -80,22 +82,32 @@ func TestStatementsEqualReplay(t *testing.T) {
 	model.requireReplays(16)
 	requireDeepEqual(t, "current stock", model.readStock(time.Time{}), sumStock(model.replayTrace(receipt.Never)))
 
-	// Only replica 1, with damaged checkpoints, and replica 2, with intact ones, and replica 3, without any, can answer.
+	// Replica 1, with damaged checkpoints, and replica 3, without any, must answer as the others do.
 	for _, path := range listCheckpointFiles(t, network, 1, "checkpoint-parts") {
 		requireNoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
 	}
 	for _, path := range listCheckpointFiles(t, network, 3, "checkpoints") {
 		requireNoError(t, os.Remove(path))
 	}
-	requireNoError(t, network.KillReplica(proof.ReplicaID{}))
-	model.requireReplays(4)
-	waitUntil(t, func() error {
-		model.readStock(time.Time{})
-		if (&bucketNetwork{owner: model.owner, Network: network}).countLogLines(1, "skipping a damaged checkpoint") == 0 {
-			return errors.New("replica 1 has read no damaged checkpoint")
+	height := network.GetStatus(newContext(t))[0].Height
+	for _, signer := range model.signers {
+		query, err := json.Marshal(api.StatementQuery{OwnerAccess: api.OwnerAccess{Owner: signer.PublicKey()}, Height: height})
+		requireNoError(t, err)
+		for _, kind := range []string{api.QueryPastHoldings, api.QueryStock} {
+			var answers [proof.ReplicaCount]string
+			for index := range answers {
+				waitUntil(t, func() error {
+					answer, err := model.sdk.QueryReplica(newContext(t), proof.ReplicaID{Index: uint8(index)}, kind, query)
+					answers[index] = string(answer)
+					return err
+				})
+				requireDeepEqual(t, fmt.Sprint(kind, " of replica ", index), answers[index], answers[0])
+			}
 		}
-		return nil
-	})
+	}
+	if (&bucketNetwork{owner: model.owner, Network: network}).countLogLines(1, "skipping a damaged checkpoint") == 0 {
+		t.Fatal("replica 1 has read no damaged checkpoint")
+	}
 }
 
 func TestStatementsFromObjectStorage(t *testing.T) {
