@@ -308,3 +308,21 @@ func TestStatementsOfReleasedNetworks(t *testing.T) {
 		})
 	}
 }
+
+func TestStatementOfSeveralPages(t *testing.T) {
+	t.Parallel()
+	user, _ := startDevnet(t, "--ledgers", "1")
+	holder, isIssued := user.newOwner(), map[receipt.ID]bool{}
+	for range 30 { // That is over 2 MiB of states.
+		for _, view := range holder.issueReceipts(0, 1000) {
+			isIssued[view.State.ID] = true
+		}
+	}
+	statement, err := holder.sdk.GetHoldingsStatement(newContext(t), client.Owner{PublicKey: holder.signer.PublicKey()}, label.NewSet(0), time.Now())
+	requireNoError(t, err)
+	requireDeepEqual(t, "receipt count", len(statement.Holdings), len(isIssued))
+	for _, holding := range statement.Holdings {
+		delete(isIssued, holding.State.ID)
+	}
+	requireDeepEqual(t, "count of unlisted receipts", len(isIssued), 0)
+}
