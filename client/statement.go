@@ -81,6 +81,9 @@ func (c *Client) GetHoldingsStatement(ctx context.Context, owner Owner, ledgers 
 		return HoldingsStatement{}, err
 	}
 	statement.StatementScope = cut.buildScope(asOf)
+	for index := range statement.Holdings {
+		c.GetManifestFor(ctx, statement.Holdings[index].State) // The caller needs the units.
+	}
 	slices.SortStableFunc(statement.Holdings, func(a, b api.Holding) int {
 		return cmp.Or(bytes.Compare(a.State.ID[:], b.State.ID[:]), cmp.Compare(a.State.Controller, b.State.Controller))
 	})

@@ -10,6 +10,7 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // A ledger that has pruned the blocks since its last checkpoint takes a new one. The current stock waits for it this often and long.
@@ -83,6 +84,9 @@ func (c *Client) readStock(ctx context.Context, asOf time.Time) (StockStatement,
 				row.Frozen.Add(row.Frozen, quantity.SetUint64(share.Quantity))
 			}
 		}
+	}
+	for _, row := range statement.Rows {
+		c.GetManifestFor(ctx, receipt.State{Kind: row.Kind, Backing: receipt.Backing{{Issuer: row.Issuer}}}) // The caller needs the units.
 	}
 	slices.SortFunc(statement.Rows, func(a, b StockRow) int { return cmp.Or(cmp.Compare(a.Issuer, b.Issuer), cmp.Compare(a.Kind, b.Kind)) })
 	statement.StatementScope = cut.buildScope(asOf)

@@ -98,6 +98,7 @@ Each entry has one design decision or measurement: the problem, the options with
 - [A compact archive behind a short log](archive.md)
 - [The archive index](archive-index.md)
 - [History in object storage](object-storage.md)
+- [Statements for a past time](statements.md)
 
 ## Clients
 

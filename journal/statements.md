@@ -12,7 +12,7 @@ Cutting each ledger at the same time is wrong if clocks differ: a receipt settle
 
 | Option | Why not, or why |
 |---|---|
-| Block times follow received messages | One wrong clock would expire every ledger's orders; see [b057](b057-one-foreign-clock.md). |
+| Block times follow received messages | One wrong clock would expire every ledger's orders; see [b057](bugs/b057-one-foreign-clock.md). |
 | An effective time in each state, Export and event | It is exact for each receipt, but changes the rules and the archive's codec, and leaves old history wrong. |
 | A walk along each receipt's ancestors | It reads other owners' histories for up to two hours before the time. |
 | **The latest consistent cut at or below the time** | No rule changes. With equal clocks it costs one index search. It moves whole blocks, so a skewed clock also delays unrelated orders. |

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math/big"
 	"slices"
 	"strings"
 	"time"
@@ -15,7 +16,6 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"
-	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/internal/clients/termsform"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
@@ -88,10 +88,10 @@ func (s *session) printStatement(flags *statementFlags, statement csvStatement, 
 	return fmt.Errorf("the statement is incomplete: %s", strings.Join(causes, "; "))
 }
 
-func formatDecimalSum(text string) string {
-	var sum incident.Quantity
-	sum.SetString(text, 10)
-	return formatSum(&sum)
+func formatDecimalSum(manifest *proof.Manifest, kind, digits string) string {
+	var sum big.Int
+	sum.SetString(digits, 10)
+	return manifest.FormatSum(kind, &sum)
 }
 
 func (s *session) printHoldingsStatement(ctx context.Context, flags *statementFlags, owner client.Owner, ledgers label.Set, asOf time.Time) error {
@@ -99,19 +99,19 @@ func (s *session) printHoldingsStatement(ctx context.Context, flags *statementFl
 	if err != nil {
 		return err
 	}
-	statement, d := display.NewHoldingsStatement(result, ledgers), s.newDescriber()
+	statement, d := display.NewHoldingsStatement(s.client.Manifest(), result, ledgers), s.newDescriber()
 	return s.printStatement(flags, &statement, statement.StatementScope, func(output io.Writer) {
 		rows, terms := make([][]string, len(statement.Receipts)), make([]*receipt.Terms, len(statement.Receipts))
 		for index, listed := range statement.Receipts {
 			terms[index] = result.Holdings[index].State.Terms
 			rows[index] = []string{
-				listed.ID.String(), listed.Kind, receipt.FormatQuantity(listed.Quantity), d.describeOwner(listed.Owner), d.manifest.DescribeLedger(listed.Controller), listed.Status,
+				listed.ID.String(), listed.Kind, d.manifest.FormatQuantity(listed.Kind, listed.Quantity), d.describeOwner(listed.Owner), d.manifest.DescribeLedger(listed.Controller), listed.Status,
 			}
 		}
 		d.writeTableWithTerms(output, []string{"RECEIPT", "KIND", "QUANTITY", "OWNER", "CONTROLLER", "STATUS"}, rows, terms)
 		fmt.Fprintf(output, "\nReceipts: %d\n", statement.ReceiptCount)
 		for _, total := range statement.Totals {
-			fmt.Fprintf(output, "%s: %s\n", escapeText(total.Kind), formatDecimalSum(total.Quantity))
+			fmt.Fprintf(output, "%s: %s\n", escapeText(total.Kind), formatDecimalSum(d.manifest, total.Kind, total.Quantity))
 		}
 	})
 }
@@ -134,13 +134,16 @@ func newStockCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		stock := display.NewStock(result)
+		manifest := s.client.Manifest()
+		stock := display.NewStock(manifest, result)
 		return s.printStatement(flags, &stock, stock.StatementScope, func(output io.Writer) {
 			var rows [][]string
 			for _, row := range stock.Rows {
-				rows = append(rows, []string{
-					s.client.Manifest().DescribeLedger(row.Issuer), row.Kind, formatDecimalSum(row.Quantity), formatDecimalSum(row.Locked), formatDecimalSum(row.Frozen),
-				})
+				cells := []string{manifest.DescribeLedger(row.Issuer), row.Kind}
+				for _, digits := range []string{row.Quantity, row.Locked, row.Frozen} {
+					cells = append(cells, formatDecimalSum(manifest, row.Kind, digits))
+				}
+				rows = append(rows, cells)
 			}
 			writeTable(output, []string{"ISSUER", "KIND", "QUANTITY", "LOCKED", "FROZEN"}, rows)
 		})

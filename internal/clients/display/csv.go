@@ -24,10 +24,18 @@ func formatLedgerCells(manifest *proof.Manifest, ledger label.LedgerID) (number,
 	return strconv.Itoa(int(ledger)), EscapeCell(manifest.Ledgers[ledger].Operator)
 }
 
+// describeUnit names what the quantities of kind, a result of GetDisplayKind, count: "mg" or "0.01 USD".
+func describeUnit(manifest *proof.Manifest, kind string) string {
+	if manifest.GetKind(kind) == nil && !manifest.IsMetal(kind) {
+		return "unknown"
+	}
+	return strings.TrimPrefix(manifest.FormatQuantity(kind, 1), "1 ")
+}
+
 // WriteCSV writes one row for each receipt. It adds one for each missing ledger, so that a saved file shows that it is incomplete.
 func (s *HoldingsStatement) WriteCSV(output io.Writer, manifest *proof.Manifest) error {
 	writer := csv.NewWriter(output)
-	header := strings.Split("id,version,kind,quantity,owner_address,status,lock_holder,lock_purpose,freeze_reference,warrant,controller,operator,missing", ",")
+	header := strings.Split("id,version,kind,quantity,unit,amount,owner_address,status,lock_holder,lock_purpose,freeze_reference,warrant,controller,operator,missing", ",")
 	_ = writer.Write(header) // Error reports a failure.
 	for index := range s.Receipts {
 		listed := &s.Receipts[index]
@@ -44,7 +52,7 @@ func (s *HoldingsStatement) WriteCSV(output io.Writer, manifest *proof.Manifest)
 		controller, operator := formatLedgerCells(manifest, listed.Controller)
 		_ = writer.Write([]string{
 			EscapeCell(listed.ID.String()), strconv.FormatUint(listed.Version, 10), EscapeCell(listed.Kind), strconv.FormatUint(listed.Quantity, 10),
-			listed.OwnerAddress, listed.Status, holder, purpose, reference, warrant, controller, operator, "",
+			describeUnit(manifest, listed.Kind), listed.Amount, listed.OwnerAddress, listed.Status, holder, purpose, reference, warrant, controller, operator, "",
 		})
 	}
 	for _, missing := range s.Missing {
@@ -57,14 +65,14 @@ func (s *HoldingsStatement) WriteCSV(output io.Writer, manifest *proof.Manifest)
 
 // WriteCSV is like that of HoldingsStatement.
 func (s *Stock) WriteCSV(output io.Writer, manifest *proof.Manifest) error {
-	rows := [][]string{{"issuer", "kind", "quantity", "locked", "frozen", "operator", "missing"}}
+	rows := [][]string{{"issuer", "kind", "quantity", "locked", "frozen", "unit", "amount", "operator", "missing"}}
 	for _, row := range s.Rows {
 		issuer, operator := formatLedgerCells(manifest, row.Issuer)
-		rows = append(rows, []string{issuer, EscapeCell(row.Kind), row.Quantity, row.Locked, row.Frozen, operator, ""})
+		rows = append(rows, []string{issuer, EscapeCell(row.Kind), row.Quantity, row.Locked, row.Frozen, describeUnit(manifest, row.Kind), row.Amount, operator, ""})
 	}
 	for _, missing := range s.Missing {
 		issuer, operator := formatLedgerCells(manifest, missing.Ledger)
-		rows = append(rows, []string{issuer, "", "", "", "", operator, string(missing.Reason)})
+		rows = append(rows, []string{issuer, "", "", "", "", "", "", operator, string(missing.Reason)})
 	}
 	return csv.NewWriter(output).WriteAll(rows)
 }

@@ -1,6 +1,7 @@
 package display
 
 import (
+	"strconv"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
@@ -8,6 +9,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/termsform"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -35,6 +37,7 @@ type StatementReceipt struct {
 	Version      uint64            `json:"version"`
 	Kind         string            `json:"kind"`
 	Quantity     uint64            `json:"quantity,string"`
+	Amount       string            `json:"amount,omitempty"`
 	Backing      receipt.Backing   `json:"backing"`
 	Owner        receipt.PublicKey `json:"owner"`
 	OwnerAddress string            `json:"owner_address"`
@@ -58,12 +61,13 @@ type StatementTotal struct {
 	Kind           string `json:"kind"`
 	ReceiptCount   int    `json:"receipt_count"`
 	Quantity       string `json:"quantity"`
+	Amount         string `json:"amount,omitempty"`
 	LockedQuantity string `json:"locked_quantity"`
 	FrozenQuantity string `json:"frozen_quantity"`
 }
 
 // NewHoldingsStatement returns the JSON form of a statement of ledgers.
-func NewHoldingsStatement(statement client.HoldingsStatement, ledgers label.Set) HoldingsStatement {
+func NewHoldingsStatement(manifest *proof.Manifest, statement client.HoldingsStatement, ledgers label.Set) HoldingsStatement {
 	result := HoldingsStatement{
 		StatementScope: newStatementScope(statement.StatementScope), Ledgers: ledgers, ReceiptCount: len(statement.Holdings),
 		Totals: []StatementTotal{}, Receipts: make([]StatementReceipt, len(statement.Holdings)),
@@ -71,27 +75,28 @@ func NewHoldingsStatement(statement client.HoldingsStatement, ledgers label.Set)
 	sums, views := KindSums{}, []*message.ReceiptView{{}}
 	for index := range statement.Holdings {
 		holding, listed := &statement.Holdings[index], &result.Receipts[index]
-		*listed = newStatementReceipt(holding)
+		*listed = newStatementReceipt(manifest, holding)
 		if index > 0 && listed.Owner == result.Receipts[index-1].Owner { // Encoding an address is costly.
 			listed.OwnerAddress = result.Receipts[index-1].OwnerAddress
 		} else {
 			listed.OwnerAddress = listed.Owner.Address().String()
 		}
 		views[0].State = holding.State
-		sums.AddReceipts(views)
+		sums.AddReceipts(manifest, views)
 	}
-	for _, total := range sums.ListTotals() {
-		result.Totals = append(result.Totals, StatementTotal{total.Kind, total.ReceiptCount, total.Quantity, total.LockedQuantity, total.FrozenQuantity})
+	for _, total := range sums.ListTotals(manifest) {
+		result.Totals = append(result.Totals, StatementTotal{total.Kind, total.ReceiptCount, total.Quantity, total.Amount, total.LockedQuantity, total.FrozenQuantity})
 	}
 	return result
 }
 
-func newStatementReceipt(holding *api.Holding) StatementReceipt {
+func newStatementReceipt(manifest *proof.Manifest, holding *api.Holding) StatementReceipt {
 	state := &holding.State
 	result := StatementReceipt{
-		ID: state.ID, Version: state.Version, Kind: state.Kind, Quantity: state.Backing.Total(), Backing: state.Backing, Owner: state.Owner,
+		ID: state.ID, Version: state.Version, Kind: manifest.GetDisplayKind(state), Quantity: state.Backing.Total(), Backing: state.Backing, Owner: state.Owner,
 		Controller: state.Controller, Status: message.StatusActive.String(), Terms: termsform.NewTerms(state.Terms),
 	}
+	result.Amount = formatAmount(manifest, result.Kind, strconv.FormatUint(result.Quantity, 10))
 	if holding.IsOutgoing() {
 		result.Status = message.StatusOutgoing.String()
 	}
@@ -108,6 +113,8 @@ type StockRow struct {
 	Quantity string         `json:"quantity"`
 	Locked   string         `json:"locked"`
 	Frozen   string         `json:"frozen"`
+	// Amount is Quantity in the unit of a registered kind.
+	Amount string `json:"amount,omitempty"`
 }
 
 // Stock is the JSON form of a client.StockStatement.
@@ -117,10 +124,11 @@ type Stock struct {
 }
 
 // NewStock returns the JSON form of statement.
-func NewStock(statement client.StockStatement) Stock {
+func NewStock(manifest *proof.Manifest, statement client.StockStatement) Stock {
 	result := Stock{newStatementScope(statement.StatementScope), make([]StockRow, len(statement.Rows))}
 	for index, row := range statement.Rows {
-		result.Rows[index] = StockRow{row.Issuer, row.Kind, row.Quantity.String(), row.Locked.String(), row.Frozen.String()}
+		kind, quantity := manifest.GetDisplayKind(&receipt.State{Kind: row.Kind, Backing: receipt.Backing{{Issuer: row.Issuer}}}), row.Quantity.String()
+		result.Rows[index] = StockRow{row.Issuer, kind, quantity, row.Locked.String(), row.Frozen.String(), formatAmount(manifest, kind, quantity)}
 	}
 	return result
 }

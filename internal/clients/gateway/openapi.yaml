@@ -1389,9 +1389,10 @@ components:
             properties:
               kind: {type: string}
               receipt_count: {type: integer}
-              quantity: {$ref: "#/components/schemas/Milligrams"}
-              locked_quantity: {$ref: "#/components/schemas/Milligrams"}
-              frozen_quantity: {$ref: "#/components/schemas/Milligrams"}
+              quantity: {$ref: "#/components/schemas/Quantity"}
+              amount: {$ref: "#/components/schemas/Amount"}
+              locked_quantity: {$ref: "#/components/schemas/Quantity"}
+              frozen_quantity: {$ref: "#/components/schemas/Quantity"}
         receipts: {type: array, items: {$ref: "#/components/schemas/StatementReceipt"}}
     StatementReceipt:
       type: object
@@ -1401,7 +1402,8 @@ components:
         id: {$ref: "#/components/schemas/ReceiptID"}
         version: {type: integer}
         kind: {type: string}
-        quantity: {$ref: "#/components/schemas/Milligrams"}
+        quantity: {$ref: "#/components/schemas/Quantity"}
+        amount: {$ref: "#/components/schemas/Amount"}
         backing: {$ref: "#/components/schemas/Receipt/properties/backing"}
         owner: {type: string}
         owner_address: {type: string}
@@ -1421,9 +1423,10 @@ components:
             properties:
               issuer: {$ref: "#/components/schemas/Ledger"}
               kind: {type: string}
-              quantity: {$ref: "#/components/schemas/Milligrams", description: Issued less redeemed.}
-              locked: {$ref: "#/components/schemas/Milligrams"}
-              frozen: {$ref: "#/components/schemas/Milligrams"}
+              quantity: {$ref: "#/components/schemas/Quantity", description: Issued less redeemed.}
+              amount: {$ref: "#/components/schemas/Amount"}
+              locked: {$ref: "#/components/schemas/Quantity"}
+              frozen: {$ref: "#/components/schemas/Quantity"}
     Reconciliation:
       type: object
       required: [balances, difference_count]

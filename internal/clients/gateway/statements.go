@@ -59,7 +59,7 @@ func (g *gateway) getHoldingsStatement(request *http.Request, asOf time.Time, is
 	if err != nil {
 		return nil, err
 	}
-	statement := display.NewHoldingsStatement(result, ledgers)
+	statement := display.NewHoldingsStatement(g.client.Manifest(), result, ledgers)
 	if isCSV {
 		return g.encodeCSV(statement.WriteCSV)
 	}
@@ -78,7 +78,7 @@ func (g *gateway) getStock(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	stock := display.NewStock(result)
+	stock := display.NewStock(g.client.Manifest(), result)
 	if isCSV {
 		return g.encodeCSV(stock.WriteCSV)
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"
@@ -65,6 +66,11 @@ func testUnits(p profile, staleManifest []byte) {
 	p.requireError(1, "XAU is in use as a metal", "kind", "register", "XAU", "--decimals", "2", "--issuer", "0")
 	p.runCommand("kind", "register", "XAU", "--decimals", "2", "--issuer", "0", "--skip-usage-check")
 	p.requireTotals(owner, "USD: 1000.05 USD; xau: 0.005 t")
+	asOf := time.Now().UTC().Format(time.RFC3339Nano)
+	requireContains(p.t, p.runCommand("holdings", "--owner", owner, "--as-of", asOf), "USD: 1000.05 USD\nxau: 5 kg")
+	requireContains(p.t, p.runCommand("holdings", "--owner", owner, "--format", "csv"), ",USD,100005,0.01 USD,1000.05,")
+	requireContains(p.t, p.runCommand("stock"), "1000.05 USD")
+	requireContains(p.t, p.runCommand("stock", "--format", "csv"), "0,USD,100005,0,0,0.01 USD,1000.05,")
 	change := runForResult[display.Outcome](p, listPaymentArguments(owner, owner, "USD", "0,05")...).Receipts[1].ID.String()
 	p.requireError(2, "ambiguous", "split", change, "--quantity", "1,000")
 	p.requireError(2, "not an amount of USD", "split", change, "--quantity", "1g")

@@ -245,13 +245,13 @@ func TestStatementCommands(t *testing.T) {
 	requireContains(t, p.seller.runCommand("holdings", "--owner", "seller", "--as-of", asOf), "LOCKED to "+p.addresses["bank"])
 	requireContains(t, p.bank.runCommand("holdings", "--holder", "bank", "--as-of", asOf), id)
 	requireContains(t, p.buyer.runCommand("holdings", "--owner", "buyer", "--as-of", asOf), "Receipts: 0")
-	requireContains(t, p.buyer.runCommand("holdings", "--owner", "buyer", "--format", "csv"), id+",2,'=tin/A,2000000000,"+p.addresses["buyer"]+",ACTIVE,")
+	requireContains(t, p.buyer.runCommand("holdings", "--owner", "buyer", "--format", "csv"), id+",2,'=tin/A,2000000000,mg,,"+p.addresses["buyer"]+",ACTIVE,")
 	var stock struct{ Rows []display.StockRow }
 	p.devnet.runJSONCommand(&stock, "stock", "--as-of", asOf)
 	requireDeepEqual(t, "rows", stock.Rows, []display.StockRow{{Kind: tradedKind, Quantity: "2000000000", Locked: "2000000000", Frozen: "0"}})
 	requireContains(t, p.devnet.runCommand("stock", "--format", "csv"), "0,'=tin/A,2000000000,0,0,")
 	requireDeepEqual(t, "stock before the first block", p.devnet.runCommand("stock", "--format", "csv", "--as-of", "2001-01-01T00:00:00+02:00"),
-		"issuer,kind,quantity,locked,frozen,operator,missing")
+		"issuer,kind,quantity,locked,frozen,unit,amount,operator,missing")
 
 	requireContains(t, p.buyer.requireExitCode(1, "holdings", "--owner", p.addresses["seller"], "--as-of", asOf).stderr, "permission denied")
 	requireContains(t, p.buyer.requireExitCode(1, "stock").stderr, "permission denied")

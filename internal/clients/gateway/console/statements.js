@@ -60,7 +60,7 @@ function createReceiptCells(receipt) {
   if (receipt.lock) badges.push(createBadge("locked", "warning"));
   if (receipt.freeze) badges.push(createBadge("frozen", "bad"));
   if (receipt.indivisible) badges.push(createBadge("indivisible"));
-  const quantity = formatQuantity(receipt.quantity);
+  const quantity = formatQuantity(receipt.quantity, receipt.kind);
   return [createIdLink("receipt", receipt.id), groupBadges(...badges), receipt.kind, quantity, formatLedger(receipt.controller)];
 }
 
@@ -92,7 +92,11 @@ export async function loadHoldingsStatement(owner, time) {
 export async function loadStock(time) {
   /** @type {Stock} */
   const stock = await fetchResource(["stock"], buildParameters(time));
-  const rows = stock.rows.map((row) => [formatLedger(row.issuer), row.kind, ...[row.quantity, row.locked, row.frozen].map(formatQuantity)]);
+  const rows = stock.rows.map((row) => [
+    formatLedger(row.issuer),
+    row.kind,
+    ...[row.quantity, row.locked, row.frozen].map((quantity) => formatQuantity(quantity, row.kind)),
+  ]);
   const render = () => [
     createElement("h1", {}, "Stock"),
     createTimeForm(stock, (selected) => `#/stock/${selected}`),

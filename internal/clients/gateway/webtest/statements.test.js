@@ -17,6 +17,8 @@ test("the console shows past holdings and stock, and names a missing ledger", as
   network.runCommand("key", "create", "bob");
   const flags = ["--ledger", "0", "--owner", "alice", "--kind", "=<b>tin/A", "--quantity", "25t", "--warrant", "W-1"];
   const [{ id }] = network.runCommand("issue", ...flags).receipts;
+  network.runCommand("kind", "register", "USD", "--decimals", "2", "--issuer", "0");
+  network.runCommand("issue", "--ledger", "0", "--owner", "alice", "--kind", "USD", "--quantity", "12.5", "--warrant", "W-2");
   const beforeSale = Date.now();
   network.runCommand("transfer", id, "--to-ledger", "1", "--from-owner", "alice", "--to-owner", "bob");
 
@@ -25,6 +27,7 @@ test("the console shows past holdings and stock, and names a missing ledger", as
   await tab.openPage(`statement/${beforeSale}/${address}`);
   await tab.signIn();
   await tab.getSection("Receipts at that time").locator(`a[href$="${id}"]`).waitFor();
+  await tab.getSection("Receipts at that time").getByText("12.50 USD").waitFor();
   const download = page.waitForEvent("download");
   await page.getByRole("button", { name: "Download CSV" }).click();
   assert.match(readFileSync(await (await download).path(), "utf8"), /,0,'=<b>tin\/A,25000000000,/);
@@ -34,6 +37,7 @@ test("the console shows past holdings and stock, and names a missing ledger", as
 
   await tab.openPage("stock");
   await tab.getSection("Issued less redeemed").getByText("=<b>tin/A").waitFor();
+  await tab.getSection("Issued less redeemed").getByText("12.50 USD").waitFor();
   network.killLedger(1);
   await tab.openPage(`stock/${beforeSale}`);
   await tab.waitForText("is down or cannot read its history");
