@@ -55,6 +55,7 @@ Each entry has one design decision or measurement: the problem, the options with
 - [The tables, the log and the event loop under a window of blocks](state-under-a-window.md)
 - [Two checks of each signature instead of four](partial-checks.md)
 - [How soon blocks and channel batches are sent](pacing.md)
+- [Which inputs a full block takes](block-order.md)
 - [The fixed cost of a block, and the busiest ledger](block-cost.md)
 - [Replacing a silent or slow leader](leader-monitor.md)
 - [Censorship, pace and slow links](censorship-and-slow-links.md)

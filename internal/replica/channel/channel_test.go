@@ -1,6 +1,7 @@
 package channel
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -210,6 +211,34 @@ func TestSelectionIsFair(t *testing.T) {
 	selected := network.ledgers[2].getLeader().SelectDeliveries(3000)
 	if len(selected) < 2 || len(selected) > 6 || selected[1].Sender() != 1 {
 		t.Fatalf("selected %d deliveries, expected 3000 bytes with the second from ledger 1", len(selected))
+	}
+}
+
+// Ledger 0 sends as much as the six others together, and 20% more arrives than fits into a block.
+func TestBacklogDelaysLargeAndSmallChannelsAlike(t *testing.T) {
+	const senderCount, blockCount = 7, 60
+	options := DefaultOptions()
+	options.DeliveryBytes = 8 << 10 // A block has about eight, as in production.
+	network := newTestNetwork(t, senderCount+1, options)
+	receiver, blockBytes := network.ledgers[senderCount], 0
+	for range blockCount {
+		offeredBytes := 0
+		for id := range 2 * (senderCount - 1) {
+			network.now = network.now.Add(time.Millisecond)
+			network.ledgers[id%2*(id/2+1)].commitBlock(true, slices.Repeat([]label.LedgerID{receiver.id}, 200)...)
+			for _, p := range network.takePackets() {
+				if p.to.Ledger == receiver.id && network.deliverPacket(p) == nil {
+					offeredBytes += len(p.frame)
+				}
+			}
+		}
+		blockBytes = cmp.Or(blockBytes, offeredBytes*5/6)
+		receiver.commitDeliveries(receiver.getLeader().SelectDeliveries(blockBytes), false)
+	}
+	delay := blockCount * (1 - float64(len(receiver.received[0]))/float64(len(network.ledgers[0].sent[receiver.id])))
+	smallDelay := blockCount * (1 - float64(len(receiver.received[1]))/float64(len(network.ledgers[1].sent[receiver.id])))
+	if delay < 5 || delay > 1.5*smallDelay {
+		t.Fatalf("the large channel is %.1f blocks behind and a small one %.1f, expected at least 5 and a ratio of at most 1.5", delay, smallDelay)
 	}
 }
 

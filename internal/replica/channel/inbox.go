@@ -225,7 +225,7 @@ func (e *Endpoint) forwardToLeader() {
 		return
 	}
 	leader := proof.ReplicaID{Ledger: e.config.ID.Ledger, Index: proof.LeaderIndex(e.view)}
-	for _, selected := range e.selectEntries(e.maxForwardBytes) {
+	for _, selected := range e.selectEntries(e.maxForwardBytes, e.maxForwardBytes) {
 		if !selected.isSentToLeader {
 			selected.isSentToLeader = true
 			e.config.Send(leader, append([]byte{e.config.FrameKind}, selected.Encoded...))

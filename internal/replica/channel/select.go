@@ -9,8 +9,13 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 )
 
-// MaxBlockDeliveries bounds the result of SelectDeliveries.
-const MaxBlockDeliveries = 1024
+const (
+	// MaxBlockDeliveries bounds the result of SelectDeliveries.
+	MaxBlockDeliveries = 1024
+	// roundRobinDivisor gives the part of a block in which the channels take turns, so that a flooding peer starves no other.
+	// The rest is in order of arrival, because turns would leave the whole backlog of a busy ledger on its largest channel.
+	roundRobinDivisor = 4
+)
 
 // SelectDeliveries returns verified deliveries for the block after the last committed
 // or proposed one, in the order to apply them. They stay queued until a commit
@@ -20,7 +25,7 @@ func (e *Endpoint) SelectDeliveries(maxBytes int) []*proof.Delivery {
 	e.verification.dueCount, e.verification.dueBytes = 0, 0
 	e.maxCombinedBytes = min(e.options.DeliveryBytes, maxBytes) / combinedBytesDivisor
 	e.combineEntries()
-	entries := e.selectEntries(maxBytes)
+	entries := e.selectEntries(maxBytes, maxBytes/roundRobinDivisor)
 	if !e.verifyEntries(entries) {
 		// A forged delivery can displace genuine ones, so remove all forged ones and select again.
 		for index := range e.queues {
@@ -29,7 +34,7 @@ func (e *Endpoint) SelectDeliveries(maxBytes int) []*proof.Delivery {
 			}
 		}
 		e.pruneQueues(clock.Never)
-		entries = e.selectEntries(maxBytes)
+		entries = e.selectEntries(maxBytes, maxBytes/roundRobinDivisor)
 	}
 	deliveries := make([]*proof.Delivery, len(entries))
 	for index, selected := range entries {
@@ -101,9 +106,9 @@ func (c *cursor) findNext() {
 	}
 }
 
-// selectEntries takes one entry per channel and round, starting with the channel
-// that has waited longest, so that a flooding peer starves no other.
-func (e *Endpoint) selectEntries(maxBytes int) (selected []*entry) {
+// selectEntries takes one entry per channel and round until it has roundRobinBytes, starting
+// with the channel that has waited longest. It fills the rest of maxBytes in order of arrival.
+func (e *Endpoint) selectEntries(maxBytes, roundRobinBytes int) (selected []*entry) {
 	e.cursors = e.cursors[:0]
 	for index := range e.queues {
 		if entries := e.queues[index].entries; len(entries) > 0 {
@@ -119,16 +124,21 @@ func (e *Endpoint) selectEntries(maxBytes int) (selected []*entry) {
 		}
 	}
 	slices.SortStableFunc(active, func(a, b *cursor) int { return cmp.Compare(a.current.readySince, b.current.readySince) })
-	for len(active) > 0 {
-		active = slices.DeleteFunc(active, func(c *cursor) bool {
-			if len(selected) == MaxBlockDeliveries || (len(selected) > 0 && len(c.current.Encoded) > maxBytes) {
-				return true
-			}
-			selected, maxBytes = append(selected, c.current), maxBytes-len(c.current.Encoded)
-			c.peer.advancePositions(c.current.Delivery)
-			c.findNext()
-			return c.current == nil
-		})
+	for selectedBytes := 0; len(active) > 0 && len(selected) < MaxBlockDeliveries; {
+		c := active[0]
+		if selectedBytes > roundRobinBytes {
+			c = slices.MinFunc(active, func(a, b *cursor) int { return cmp.Compare(a.current.receivedAt, b.current.receivedAt) })
+		}
+		index := slices.Index(active, c)
+		active = slices.Delete(active, index, index+1)
+		if len(selected) > 0 && selectedBytes+len(c.current.Encoded) > maxBytes {
+			continue
+		}
+		selected, selectedBytes = append(selected, c.current), selectedBytes+len(c.current.Encoded)
+		c.peer.advancePositions(c.current.Delivery)
+		if c.findNext(); c.current != nil {
+			active = append(active, c)
+		}
 	}
 	return selected
 }
