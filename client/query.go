@@ -40,6 +40,17 @@ func (c *Client) QueryReplica(ctx context.Context, replica proof.ReplicaID, kind
 	return waitForResult(func(done func([]byte, error)) { c.startQuery(ctx, replica, kind, body, done) })
 }
 
+// GetLeaderIndex returns the replica that leads ledger, as of the client's latest responses from it. It is 0 for an unknown ledger.
+func (c *Client) GetLeaderIndex(ledger label.LedgerID) uint8 {
+	if c.checkLedger(ledger) != nil {
+		return 0
+	}
+	s := c.getSession(ledger)
+	s.lock()
+	defer s.unlock()
+	return s.machine.GetLeader()
+}
+
 // Query asks the replicas of ledger in turn until accept, which verifies an
 // answer, returns nil. It retries replicas that are unavailable until ctx ends,
 // and gives up once a quorum has failed for any other reason.

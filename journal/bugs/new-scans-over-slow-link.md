@@ -9,6 +9,7 @@
   The first threshold for "sending", 32 KiB in 5 s, failed when five ledgers shared 400 kbit/s, as a second test found. It is now 1 KiB.
   With ten ledgers some connections still starved, so `reconcile` now reads at most three ranges at a time.
 - **Cost.** A dishonest ledger that keeps sending can hold a scan until the command's timeout. `reconcile` of many ledgers can take longer over a fast link.
-- **Open.** The auditor keeps its fixed timeouts, because it asks one replica at a time (`TestAuditorsPageArrivesOverSlowLink`, expected to fail).
+- **The auditor** asks one replica at a time, so a liar must not extend its wait. Its timeout for a range doubles only after two replicas have exceeded it
+  (`TestAuditorsPageArrivesOverSlowLink`, `TestOnlySlowLinkExtendsScanTimeout`).
 - **Tests.** `TestScansOfManyLedgersDoNotCongestTheLink`, `TestScanWaitsForSlowLinkButNotForOneSlowReplica`, `TestReplicaContextEndsOnlyIfItsReplicaIsIdle`,
   `TestManyVersionsAreReadOverSlowLink`, `TestEventsAreAwaitedWhileTwoReplicasSend`.

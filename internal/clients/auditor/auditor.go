@@ -32,7 +32,7 @@ const (
 
 // Options configures an auditor.
 type Options struct {
-	// FirstReplica is the first of the two replicas of each ledger to follow.
+	// FirstReplica is the first of the two replicas of each ledger to follow. A leader is omitted.
 	FirstReplica uint8
 	// HistoryBlocks bounds the blocks before its start that the auditor reads of each ledger.
 	HistoryBlocks uint64
@@ -49,6 +49,7 @@ func DefaultOptions() Options { return Options{HistoryBlocks: math.MaxUint64, Ma
 type auditor struct {
 	client     *client.Client
 	archives   archiveClient
+	feeds      feedClient
 	options    Options
 	logger     *slog.Logger
 	tracker    *tracker
@@ -98,7 +99,7 @@ func newAuditor(connection *client.Client, options Options, logger *slog.Logger,
 		return incident.SubmitAccusation(ctx, connection, accusation)
 	}
 	a := &auditor{
-		client: connection, archives: sdkClient{connection}, options: options, logger: logger, startTime: time.Now(), tracker: newTracker(options.MaxReceipts),
+		client: connection, archives: sdkClient{connection}, feeds: connection, options: options, logger: logger, startTime: time.Now(), tracker: newTracker(options.MaxReceipts),
 		submitter:  &submitter{submitToAll: submitToAll, logger: logger},
 		challenger: newChallenger(sdkClient{connection}, logger),
 		locations:  newLocationTable(options.MaxReceipts), alarms: newAlarmSet(), progress: newProgress(),

@@ -141,8 +141,8 @@ func TestFollowerReadsFullPagesAtOnceWhileItCatchesUp(t *testing.T) {
 		isCatchingUp bool
 	}{{20, true}, {20, true}, {22, false}} {
 		delay := f.auditPages(&auditquery.Page{Height: poll.honestHeight, Items: items}, &auditquery.Page{Height: 20, Items: items})
-		if (delay == 0) != poll.isCatchingUp || (f.firstReplica == 0) != poll.isCatchingUp {
-			t.Fatalf("poll %d: delay is %v and first replica is %d, expected 0 for both only while the backlog falls", index, delay, f.firstReplica)
+		if delay != 0 || (f.firstReplica == 0) != poll.isCatchingUp {
+			t.Fatalf("poll %d: delay is %v and first replica is %d, expected no delay, and replica 0 only while the backlog falls", index, delay, f.firstReplica)
 		}
 	}
 }

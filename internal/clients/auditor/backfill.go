@@ -25,11 +25,14 @@ const (
 	backfillStallTimeout = pollTimeout + idlePollInterval
 )
 
-// backfill audits the archived blocks that precede the auditor's start and are not in its checkpoint, newest first.
+// backfill audits archived blocks, newest first: those that precede the auditor's start
+// and are not in its checkpoint, or those that a follower has skipped.
 type backfill struct {
 	*auditor
 	ledger       label.LedgerID
 	firstReplica uint8
+	// isOld is false for skipped blocks. They count as new, and only the replicas' query budgets limit their rate.
+	isOld bool
 	// remaining is the range that is being read. It is empty only if earlier is.
 	remaining auditquery.HeightRange
 	earlier   heightSet
@@ -39,13 +42,22 @@ type backfill struct {
 	queryBlockCount uint64
 	// prunedPairCount is the number of successive pairs of replicas that lacked the next block.
 	prunedPairCount int
+	// isRetry is set if the last query failed.
+	isRetry bool
 	// returnHeights is as for a follower.
 	returnHeights []uint64
 }
 
 func newBackfill(a *auditor, ledger label.LedgerID, height uint64) *backfill {
-	b := &backfill{auditor: a, ledger: ledger, firstReplica: a.options.FirstReplica, queryBlockCount: 1}
+	b := &backfill{auditor: a, ledger: ledger, firstReplica: a.options.FirstReplica, isOld: true, queryBlockCount: 1}
 	b.earlier, b.returnHeights = a.progress.listUnaudited(ledger, auditquery.HeightRange{After: height - min(height, a.options.HistoryBlocks), Through: height})
+	b.maybeStartEarlierRange()
+	return b
+}
+
+func newSkippedBackfill(a *auditor, ledger label.LedgerID, firstReplica uint8, skipped auditquery.HeightRange) *backfill {
+	b := &backfill{auditor: a, ledger: ledger, firstReplica: firstReplica, queryBlockCount: 1}
+	b.earlier, _ = a.progress.listUnaudited(ledger, skipped)
 	b.maybeStartEarlierRange()
 	return b
 }
@@ -80,20 +92,35 @@ func (b *backfill) readArchive(ctx context.Context) {
 	b.runStages(ctx, b.findStageHeight, b.readNextRange)
 }
 
+func (b *backfill) readSkippedBlocks(ctx context.Context) {
+	b.backfillBlockCount.Add(float64(b.countRemainingBlocks()))
+	for ctx.Err() == nil && b.countRemainingBlocks() > 0 {
+		b.readNextRange(ctx)
+	}
+}
+
+// computeDelay returns the pause that follows queries of the given duration.
+func (b *backfill) computeDelay(duration time.Duration) time.Duration {
+	if !b.isOld {
+		return 0
+	}
+	return backfillDelayFactor * duration
+}
+
 // readNextRange makes one query, and waits until the next one is due.
 func (b *backfill) readNextRange(ctx context.Context) {
 	startTime, previousCount := time.Now(), b.countRemainingBlocks()
-	pages, errs := b.queryPair(ctx, b.ledger, b.firstReplica, auditquery.QueryObservations, b.getNextRange())
+	pages, errs := b.queryPair(ctx, replicaPair{b.ledger, b.firstReplica, b.isRetry}, auditquery.QueryObservations, b.getNextRange())
 	delay := b.handlePages(pages, errors.Join(errs[:]...), time.Since(startTime))
-	startTime = time.Now()
-	b.addRestorations(ctx, b.ledger, b.firstReplica, b.returnHeights, true)
+	startTime, b.isRetry = time.Now(), b.countRemainingBlocks() == previousCount
+	b.addRestorations(ctx, b.ledger, b.firstReplica, b.returnHeights, b.isOld)
 	b.returnHeights = nil
 	b.backfillBlockCount.Sub(float64(previousCount - b.countRemainingBlocks()))
 	if b.countRemainingBlocks() == 0 {
 		return
 	}
-	delay += backfillDelayFactor * time.Since(startTime)
-	if b.countRemainingBlocks() < previousCount {
+	delay += b.computeDelay(time.Since(startTime))
+	if b.isOld && !b.isRetry {
 		b.markAdvancing(delay)
 	}
 	timing.Sleep(ctx, delay)
@@ -108,9 +135,13 @@ func (b *backfill) handlePages(pages [2]auditquery.Page, err error, duration tim
 	} else {
 		b.prunedPairCount = 0
 	}
-	// A lying replica is in only two of the four pairs.
-	if b.prunedPairCount == proof.ReplicaCount {
-		b.logger.Warn("the backfill ends at pruned blocks", "ledger", b.ledger, "through_height", heights.Through)
+	// A lying replica is in only two of the four pairs of retries.
+	if b.prunedPairCount > proof.ReplicaCount {
+		if b.isOld {
+			b.logger.Warn("the backfill ends at pruned blocks", "ledger", b.ledger, "through_height", heights.Through)
+		} else {
+			b.logger.Error("skipping pruned blocks, which stay unaudited", "ledger", b.ledger, "through_height", heights.Through)
+		}
 		b.remaining.After, b.earlier = b.remaining.Through, nil
 		return 0
 	}
@@ -121,7 +152,7 @@ func (b *backfill) handlePages(pages [2]auditquery.Page, err error, duration tim
 	}
 	size := 0
 	for _, block := range slices.Backward(blocks) {
-		hasReturn := b.auditBlock(b.ledger, b.remaining.Through, block, true)
+		hasReturn := b.auditBlock(b.ledger, b.remaining.Through, block, b.isOld)
 		if hasReturn {
 			b.returnHeights = append(b.returnHeights, b.remaining.Through)
 		}
@@ -134,5 +165,5 @@ func (b *backfill) handlePages(pages [2]auditquery.Page, err error, duration tim
 	} else {
 		b.queryBlockCount = min(2*b.queryBlockCount, auditquery.MaxPageBlocks)
 	}
-	return backfillDelayFactor * duration
+	return b.computeDelay(duration)
 }

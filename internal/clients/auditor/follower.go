@@ -7,13 +7,13 @@ import (
 	"math"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tevora-clearing/tessera/client"
-	"github.com/tevora-clearing/tessera/internal/clients/incident"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
@@ -43,6 +43,10 @@ type follower struct {
 	target pollResult
 	// backlogs has, if the last page was full, the number of blocks that each of the two replicas had beyond it.
 	backlogs [2]uint64
+	// skipped covers the blocks that had left the replicas' memory, and for which no backfill has started.
+	skipped auditquery.HeightRange
+	// isReadingSkipped is set while such a backfill runs.
+	isReadingSkipped atomic.Bool
 }
 
 type pollResult struct {
@@ -71,10 +75,15 @@ func (f *follower) followLedger(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer backfills.Wait()
 	defer cancel()
-	isBackfillStarted := false
+	isBackfillStarted, previousFirstReplica := false, f.firstReplica
 	for failureCount := 0; ctx.Err() == nil; {
 		startTime := time.Now()
-		pages, errs := f.queryPair(ctx, f.ledger, f.firstReplica, auditquery.QueryObservations, auditquery.HeightRange{After: f.height, Through: math.MaxUint64})
+		pair, recent := replicaPair{f.ledger, f.firstReplica, f.firstReplica != previousFirstReplica}, auditquery.RecentRange{After: f.height, PageBytes: auditquery.MaxRecentPageBytes}
+		if failureCount > 0 { // The link may be too slow for a large page.
+			recent.PageBytes = auditquery.PageBytes
+		}
+		pages, errs := f.queryPair(ctx, pair, auditquery.QueryRecentObservations, recent)
+		previousFirstReplica = f.firstReplica
 		isBoth := func(target error) bool { return errors.Is(errs[0], target) && errors.Is(errs[1], target) }
 		if isBoth(client.ErrPermissionDenied) || isBoth(client.ErrUnauthenticated) {
 			if f.refusingCount.Add(1) == int64(f.client.Keyring().RemainingLedgers().Len()) {
@@ -90,10 +99,6 @@ func (f *follower) followLedger(ctx context.Context) error {
 			if failureCount == proof.ReplicaCount {
 				f.logger.Warn("cannot follow a ledger", "ledger", f.ledger, "error", err)
 			}
-			if failureCount >= proof.ReplicaCount && isBoth(client.ErrPruned) {
-				f.logger.Error("skipping pruned blocks, which stay unaudited", "ledger", f.ledger, "after_height", f.height)
-				f.height = math.MaxUint64
-			}
 			timing.Sleep(ctx, computeRetryDelay(failureCount))
 			continue
 		}
@@ -101,7 +106,9 @@ func (f *follower) followLedger(ctx context.Context) error {
 		delay := f.auditPages(&pages[0], &pages[1])
 		f.addRestorations(ctx, f.ledger, f.firstReplica, f.returnHeights, false)
 		f.returnHeights = nil
-		f.updateCaughtUpTime(pollResult{startTime, max(pages[0].Height, pages[1].Height)})
+		if !f.maybeReadSkippedBlocks(ctx, &backfills) {
+			f.updateCaughtUpTime(pollResult{startTime, max(pages[0].Height, pages[1].Height)})
+		}
 		if !isBackfillStarted && f.height != math.MaxUint64 {
 			isBackfillStarted = true
 			b := newBackfill(f.auditor, f.ledger, f.height)
@@ -110,6 +117,33 @@ func (f *follower) followLedger(ctx context.Context) error {
 		timing.Sleep(ctx, delay)
 	}
 	return nil
+}
+
+// maybeReadSkippedBlocks reports whether any skipped block is still unaudited.
+func (f *follower) maybeReadSkippedBlocks(ctx context.Context, backfills *sync.WaitGroup) (hasSkippedBlocks bool) {
+	if f.isReadingSkipped.Load() {
+		return true
+	}
+	if f.skipped == (auditquery.HeightRange{}) {
+		return false
+	}
+	b := newSkippedBackfill(f.auditor, f.ledger, f.firstReplica, f.skipped)
+	f.skipped = auditquery.HeightRange{}
+	f.isReadingSkipped.Store(true)
+	backfills.Go(func() {
+		defer f.isReadingSkipped.Store(false)
+		b.readSkippedBlocks(ctx)
+	})
+	return true
+}
+
+// skipBlocks continues after height, and leaves the blocks up to it to a backfill. A replica reads
+// its archive more slowly than a busy ledger grows, so a feed that read them itself would stay behind.
+func (f *follower) skipBlocks(height uint64) {
+	if f.skipped == (auditquery.HeightRange{}) {
+		f.skipped.After = f.height
+	}
+	f.height, f.skipped.Through, f.backlogs = height, height, [2]uint64{}
 }
 
 // updateCaughtUpTime counts a poll only once every block that it reported is audited. If the ledger
@@ -134,20 +168,6 @@ func computeRetryDelay(failureCount int) time.Duration {
 	return min(time.Duration(failureCount)*pollInterval/proof.ReplicaCount, idlePollInterval)
 }
 
-func (a *auditor) queryPair(ctx context.Context, ledger label.LedgerID, firstReplica uint8, kind string, heights auditquery.HeightRange) (pages [2]auditquery.Page, errs [2]error) {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	var group sync.WaitGroup
-	for offset := range uint8(len(pages)) {
-		replica := proof.ReplicaID{Ledger: ledger, Index: (firstReplica + offset) % proof.ReplicaCount}
-		group.Go(func() {
-			pages[offset], errs[offset] = incident.QueryPage(ctx, a.client, replica, kind, heights)
-		})
-	}
-	group.Wait()
-	return pages, errs
-}
-
 // auditPages audits the blocks on which two answers agree, and returns the delay before the next poll.
 func (f *follower) auditPages(first, second *auditquery.Page) time.Duration {
 	lowest, highest := min(first.Height, second.Height), max(first.Height, second.Height)
@@ -160,6 +180,11 @@ func (f *follower) auditPages(first, second *auditquery.Page) time.Duration {
 		f.height = lowest
 		return 0
 	}
+	if baseHeight := min(max(first.Cursor, second.Cursor), lowest); baseHeight > f.height {
+		f.skipBlocks(baseHeight + (lowest-baseHeight)/4) // The oldest blocks are about to leave the memory too.
+		f.firstReplica++
+		return pollInterval / proof.ReplicaCount
+	}
 	blockCount, byteCount := 0, 0
 	for ; blockCount < min(len(first.Items), len(second.Items)) && bytes.Equal(first.Items[blockCount], second.Items[blockCount]); blockCount++ {
 		f.height++
@@ -169,9 +194,13 @@ func (f *follower) auditPages(first, second *auditquery.Page) time.Duration {
 			f.returnHeights = append(f.returnHeights, f.height)
 		}
 	}
-	isCatchingUp := f.updateBacklogs(byteCount >= auditquery.PageBytes && lowest > f.height, first.Height, second.Height)
+	isPageFull := (byteCount >= auditquery.PageBytes || blockCount == auditquery.MaxPageBlocks) && lowest > f.height
+	isCatchingUp := f.updateBacklogs(isPageFull, first.Height, second.Height)
 	switch {
-	case isCatchingUp: // Another pair would have to read its archive.
+	case isCatchingUp:
+		return 0
+	case isPageFull:
+		f.firstReplica++
 		return 0
 	case highest > f.height && (blockCount == 0 || highest-f.height > maxHeightDifference):
 		f.firstReplica++

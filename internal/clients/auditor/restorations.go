@@ -25,8 +25,9 @@ type restoration struct {
 func (a *auditor) addRestorations(ctx context.Context, ledger label.LedgerID, firstReplica uint8, heights []uint64, isOld bool) {
 	for _, height := range heights {
 		selection := auditquery.HeightRange{After: height - 1, Through: height, EventKind: message.EventRestored}
+		initialReplica := firstReplica
 		restorations := readRestorations(ctx, &firstReplica, func() ([2]auditquery.Page, [2]error) {
-			return a.queryPair(ctx, ledger, firstReplica, auditquery.QueryEvents, selection)
+			return a.queryPair(ctx, replicaPair{ledger, firstReplica, firstReplica != initialReplica}, auditquery.QueryEvents, selection)
 		})
 		if ctx.Err() != nil {
 			return

@@ -2,6 +2,7 @@ package auditor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -22,7 +23,11 @@ const (
 	// scanRangeInterval separates two ranges of one ledger, and scanPassInterval two passes.
 	scanRangeInterval = 50 * time.Millisecond
 	scanPassInterval  = 5 * time.Second
+	// maxRangeTimeout bounds scanner.rangeTimeout.
+	maxRangeTimeout = 10 * time.Minute
 )
+
+var errRangeTimeout = errors.New("the replica did not send a range of receipts within its timeout")
 
 // scanner reads one ledger's live receipts in repeated passes, to find IDs that
 // are live twice. It uses no observations and has no queue, so neither the version of
@@ -33,19 +38,22 @@ type scanner struct {
 	queryPage func(context.Context, proof.ReplicaID, auditquery.ReceiptScan) (auditquery.Page, error)
 	// cursor is the first table slot of the next range.
 	cursor uint64
+	// rangeTimeout bounds one replica's pages of a range. It doubles only after
+	// two replicas have exceeded it, so a slow link extends it, but a lying replica does not.
+	rangeTimeout time.Duration
 }
 
 func newScanner(a *auditor, ledger label.LedgerID) *scanner {
 	queryPage := func(ctx context.Context, replica proof.ReplicaID, scan auditquery.ReceiptScan) (auditquery.Page, error) {
-		return incident.QueryPage(ctx, a.client, replica, auditquery.QueryReceipts, scan)
+		return incident.QueryPage(ctx, a.feeds, replica, auditquery.QueryReceipts, scan)
 	}
-	return &scanner{auditor: a, ledger: ledger, queryPage: queryPage}
+	return &scanner{auditor: a, ledger: ledger, queryPage: queryPage, rangeTimeout: investigationTimeout}
 }
 
 func (s *scanner) scanLedger(ctx context.Context) {
 	for timing.Sleep(ctx, scanPassInterval); ctx.Err() == nil; timing.Sleep(ctx, scanRangeInterval) {
-		// A lying replica can omit a receipt only in the passes in which it is drawn.
-		candidates, isPassComplete := s.scanNextRange(ctx, uint8(rand.IntN(proof.ReplicaCount)))
+		// A lying replica can omit a receipt only in the passes in which it is drawn. The leader has the least spare time.
+		candidates, isPassComplete := s.scanNextRange(ctx, s.feeds.GetLeaderIndex(s.ledger)+1+uint8(rand.IntN(proof.ReplicaCount-1)))
 		if len(candidates) > 0 {
 			s.checkLiveCopies(ctx, candidates...)
 			timing.Sleep(ctx, investigationInterval)
@@ -60,13 +68,16 @@ func (s *scanner) scanLedger(ctx context.Context) {
 // scanNextRange returns the IDs in the next range that may be live twice. It asks
 // the replicas in turn from firstReplica. Only two of them together can end a pass.
 func (s *scanner) scanNextRange(ctx context.Context, firstReplica uint8) (candidates []receipt.ID, isPassComplete bool) {
-	lastRangeVotes := 0
+	lastRangeVotes, timeoutCount := 0, 0
 	for offset := range uint8(proof.ReplicaCount) {
 		isLast, err := s.visitRange(ctx, (firstReplica+offset)%proof.ReplicaCount, func(view *message.ReceiptView) {
 			if isUntaintedActive(view) && s.locations.addLocation(view.State.ID, s.ledger, view.State.Version) {
 				candidates = append(candidates, view.State.ID)
 			}
 		})
+		if errors.Is(err, errRangeTimeout) {
+			timeoutCount++
+		}
 		if err != nil {
 			continue
 		}
@@ -79,6 +90,9 @@ func (s *scanner) scanNextRange(ctx context.Context, firstReplica uint8) (candid
 			s.cursor = 0
 			return candidates, true
 		}
+	}
+	if timeoutCount > proof.MaxFaultyReplicas {
+		s.rangeTimeout = min(2*s.rangeTimeout, maxRangeTimeout)
 	}
 	timing.Sleep(ctx, idlePollInterval)
 	return candidates, false
@@ -103,17 +117,21 @@ func (s *scanner) visitRange(ctx context.Context, replicaIndex uint8, visit func
 }
 
 func (s *scanner) readRange(ctx context.Context, replica proof.ReplicaID) (items [][]byte, isLast bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, investigationTimeout)
+	startTime := time.Now()
+	ctx, cancel := context.WithTimeoutCause(ctx, s.rangeTimeout, errRangeTimeout)
 	defer cancel()
 	for cursor := s.cursor; cursor < s.cursor+auditquery.ScanRangeSize && !isLast; {
 		page, err := s.queryPage(ctx, replica, auditquery.ReceiptScan{Cursor: cursor})
 		if err != nil {
-			return nil, false, err
+			return nil, false, errors.Join(err, context.Cause(ctx))
 		}
 		if itemCount := len(items) + len(page.Items); page.Cursor <= cursor || itemCount > auditquery.ScanRangeSize {
 			return nil, false, fmt.Errorf("cursor is %d after %d receipts, expected over %d after at most %d", page.Cursor, itemCount, cursor, auditquery.ScanRangeSize)
 		}
 		items, cursor, isLast = append(items, page.Items...), page.Cursor, page.IsLast
+	}
+	if time.Since(startTime) < s.rangeTimeout/4 {
+		s.rangeTimeout = max(s.rangeTimeout/2, investigationTimeout)
 	}
 	return items, isLast, nil
 }

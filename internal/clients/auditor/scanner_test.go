@@ -4,10 +4,13 @@ import (
 	"context"
 	"log/slog"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
@@ -46,6 +49,30 @@ func TestLyingReplicaCannotShortenOrStallScan(t *testing.T) {
 		if candidateCount != 1 || !isPassComplete {
 			t.Errorf("%s: candidate count is %d and isPassComplete is %t, expected 1 and true", name, candidateCount, isPassComplete)
 		}
+	}
+}
+
+func TestOnlySlowLinkExtendsScanTimeout(t *testing.T) {
+	const slow = 6 * investigationTimeout
+	for name, test := range map[string]struct {
+		pageDurations [proof.ReplicaCount]time.Duration
+		maxDuration   time.Duration
+	}{
+		"slow_link":     {[proof.ReplicaCount]time.Duration{slow, slow, slow, slow}, 15 * slow},
+		"lying_replica": {[proof.ReplicaCount]time.Duration{time.Hour}, 10 * investigationTimeout},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScanner(newAuditor(nil, DefaultOptions(), slog.New(slog.DiscardHandler), promauto.With(nil)), 0)
+			s.queryPage = func(ctx context.Context, replica proof.ReplicaID, scan auditquery.ReceiptScan) (auditquery.Page, error) {
+				timing.Sleep(ctx, test.pageDurations[replica.Index])
+				return auditquery.Page{Cursor: scan.Cursor + auditquery.ScanRangeSize}, ctx.Err()
+			}
+			for startTime := time.Now(); s.cursor < 10*auditquery.ScanRangeSize; s.scanNextRange(t.Context(), 0) {
+				if time.Since(startTime) > test.maxDuration {
+					t.Fatalf("%s: cursor is %d after %v, expected 10 ranges", name, s.cursor, test.maxDuration)
+				}
+			}
+		})
 	}
 }
 

@@ -28,12 +28,17 @@ const (
 	overloadDelay = 50 * time.Millisecond
 )
 
+// ReplicaClient is the part of client.Client that QueryPage uses.
+type ReplicaClient interface {
+	QueryReplica(ctx context.Context, replica proof.ReplicaID, kind string, body []byte) ([]byte, error)
+	NewReplicaContext(ctx context.Context, replica proof.ReplicaID, idleTimeout time.Duration) (context.Context, context.CancelFunc)
+}
+
 // ledgerClient is the part of client.Client that the scans use.
 type ledgerClient interface {
 	GetFeedEnd(ctx context.Context, ledgers label.Set) (client.FeedCursor, error)
 	ReadClaims(ctx context.Context, ledger label.LedgerID, ids ...receipt.ID) ([]message.ReceiptView, error)
-	QueryReplica(ctx context.Context, replica proof.ReplicaID, kind string, body []byte) ([]byte, error)
-	NewReplicaContext(ctx context.Context, replica proof.ReplicaID, idleTimeout time.Duration) (context.Context, context.CancelFunc)
+	ReplicaClient
 	QueryMatching(ctx context.Context, ledger label.LedgerID, kind string, body []byte) ([]byte, error)
 }
 
@@ -48,7 +53,7 @@ func CallLedgers[T any](ledgers label.Set, call func(label.LedgerID) (T, error))
 	return results, errs
 }
 
-func queryReplica(ctx context.Context, c ledgerClient, replica proof.ReplicaID, kind string, parameters any) ([]byte, error) {
+func queryReplica(ctx context.Context, c ReplicaClient, replica proof.ReplicaID, kind string, parameters any) ([]byte, error) {
 	body, err := json.Marshal(parameters)
 	if err != nil {
 		return nil, err
@@ -88,15 +93,16 @@ func queryMatchingJSON[T any](ctx context.Context, c ledgerClient, ledger label.
 	return result, err
 }
 
-// QueryPage returns one replica's answer to a query of package auditfeed.
-func QueryPage(ctx context.Context, c ledgerClient, replica proof.ReplicaID, kind string, parameters any) (auditquery.Page, error) {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+// QueryPage returns one replica's answer to a query of package auditquery. It waits
+// while that replica keeps sending, so only the deadline of ctx limits a lying one.
+func QueryPage(ctx context.Context, c ReplicaClient, replica proof.ReplicaID, kind string, parameters any) (auditquery.Page, error) {
+	ctx, cancel := c.NewReplicaContext(ctx, replica, queryTimeout)
 	defer cancel()
 	return fetchPage(ctx, c, replica, kind, parameters)
 }
 
 // fetchPage is QueryPage without a timeout of its own.
-func fetchPage(ctx context.Context, c ledgerClient, replica proof.ReplicaID, kind string, parameters any) (auditquery.Page, error) {
+func fetchPage(ctx context.Context, c ReplicaClient, replica proof.ReplicaID, kind string, parameters any) (auditquery.Page, error) {
 	answer, err := queryReplica(ctx, c, replica, kind, parameters)
 	if err != nil {
 		return auditquery.Page{}, err

@@ -11,7 +11,6 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
-	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -52,13 +51,11 @@ func TestScanWaitsForSlowLinkButNotForOneSlowReplica(t *testing.T) {
 }
 
 func TestAuditorsPageArrivesOverSlowLink(t *testing.T) {
-	knownbug.ExpectFailure(t, "deadline exceeded", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) {
-			ledgers := &slowLedgers{transferTimes: [proof.ReplicaCount]time.Duration{3 * queryTimeout}}
-			if _, err := QueryPage(t.Context(), ledgers, proof.ReplicaID{}, auditquery.QueryReceipts, auditquery.ReceiptScan{}); err != nil {
-				t.Fatal(err)
-			}
-		})
+	synctest.Test(t, func(t *testing.T) {
+		ledgers := &slowLedgers{transferTimes: [proof.ReplicaCount]time.Duration{3 * queryTimeout}}
+		if _, err := QueryPage(t.Context(), ledgers, proof.ReplicaID{}, auditquery.QueryReceipts, auditquery.ReceiptScan{}); err != nil {
+			t.Fatal(err)
+		}
 	})
 }
 

@@ -22,6 +22,9 @@ const (
 	QueryFault = "audit/fault"
 	// QueryObservations takes a HeightRange. The answer is a Page with the observations of each block.
 	QueryObservations = "audit/claims"
+	// QueryRecentObservations takes a RecentRange. It is QueryObservations for the blocks in memory, which
+	// are those above the Cursor of its Page. That has no items if the range starts below them.
+	QueryRecentObservations = "audit/recent-claims"
 	// QueryEvents takes a HeightRange. The answer is a Page with the length-prefixed events of each block.
 	QueryEvents = "audit/events"
 	// QueryHeightBefore takes a receipt.Timestamp. The answer is the JSON height of the last older block.
@@ -49,6 +52,8 @@ const (
 const (
 	// PageBytes is the size at which a Page takes no further item.
 	PageBytes = 1 << 20
+	// MaxRecentPageBytes bounds RecentRange.PageBytes.
+	MaxRecentPageBytes = 4 * PageBytes
 	// ScanRangeSize divides the slots of the receipt table into ranges. A Page covers at most one.
 	ScanRangeSize = 8192
 	// MaxPageBlocks bounds the items of a Page of blocks.
@@ -62,6 +67,13 @@ type HeightRange struct {
 	Through uint64 `json:"through"`
 	// EventKind, unless 0, lets a replica omit the other kinds from the answer to QueryEvents.
 	EventKind message.EventKind `json:"event_kind,omitzero"`
+}
+
+// RecentRange selects all committed blocks after After.
+type RecentRange struct {
+	After uint64 `json:"after"`
+	// PageBytes replaces the constant of that name.
+	PageBytes int `json:"page_bytes"`
 }
 
 // SelectEvents returns the events of the given kind among a block's length-prefixed events, in the same encoding.
@@ -104,7 +116,11 @@ type Page struct {
 
 // Encode returns the encoding of p.
 func (p *Page) Encode() []byte {
-	buffer := codec.AppendBool(binary.AppendUvarint(binary.AppendUvarint(nil, p.Height), p.Cursor), p.IsLast)
+	size := 2*binary.MaxVarintLen64 + 1
+	for _, item := range p.Items {
+		size += binary.MaxVarintLen32 + len(item)
+	}
+	buffer := codec.AppendBool(binary.AppendUvarint(binary.AppendUvarint(make([]byte, 0, size), p.Height), p.Cursor), p.IsLast)
 	for _, item := range p.Items {
 		buffer = codec.AppendBytes(buffer, item)
 	}

@@ -18,6 +18,7 @@ const (
 	holdingsRangeCost = 20 * time.Microsecond
 	queryCost         = 10 * time.Microsecond
 	bodyByteCost      = 8 * time.Nanosecond // of a query or its response
+	copiedByteCost    = 2 * time.Nanosecond // of a response that is already encoded
 	signatureCost     = 30 * time.Microsecond
 	indexLookupCost   = 30 * time.Microsecond
 	blockReadCost     = 100 * time.Microsecond

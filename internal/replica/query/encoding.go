@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
@@ -19,6 +20,15 @@ type response struct {
 	finish func()
 	// isCached is set if build needs no disk despite costArchive.
 	isCached bool
+	// isCopied is set if build only copies encoded bytes.
+	isCopied bool
+}
+
+func (r *response) getByteCost() time.Duration {
+	if r.isCopied {
+		return copiedByteCost
+	}
+	return bodyByteCost
 }
 
 func newJSONResponse(value any) response {

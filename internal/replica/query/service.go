@@ -151,7 +151,7 @@ func (s *Service) runQuery(j job, definition definition, q request) time.Duratio
 			result.finish()
 		}
 		send(body, s.checkHistoryCopy(q, wasCopying, err))
-		q.meter.addWork(len(body), bodyByteCost)
+		q.meter.addWork(len(body), result.getByteCost())
 		return q.meter.takeWork()
 	}
 	if definition.cost&costArchive == 0 || result.isCached {

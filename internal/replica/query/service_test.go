@@ -60,7 +60,7 @@ func TestListingQueriesNeedARoleAtThisLedger(t *testing.T) {
 	for _, kind := range []string{
 		api.QueryHoldings, api.QueryFeed, api.QueryBacklog, api.QueryIssuance, api.QueryWarrantMigration,
 		auditquery.QueryTotals, auditquery.QueryReceipts, auditquery.QueryDecisions, auditquery.QuerySettlements,
-		auditquery.QueryMovePage, auditquery.QueryAnswer, auditquery.QueryObservations, auditquery.QueryEvents,
+		auditquery.QueryMovePage, auditquery.QueryAnswer, auditquery.QueryObservations, auditquery.QueryRecentObservations, auditquery.QueryEvents,
 		reclaim.QueryProgress, reclaim.QueryStranded, reclaim.QueryUnresolved, reclaim.QueryUnlocated,
 	} {
 		t.Run(kind, func(t *testing.T) {

@@ -91,6 +91,9 @@ var definitions = map[string]definition{
 	auditquery.QueryHeightBefore: {roleOperator, costArchive, decodeJSON((*Service).handleHeightBefore)},
 	auditquery.QueryEvents:       {roleOperator, costArchive, decodeJSON((*Service).handleEvents)},
 
+	// It is no bulk work, so that an auditor's archive reads and scans do not delay its feed.
+	auditquery.QueryRecentObservations: {roleOperator, costNone, decodeJSON((*Service).handleRecentObservations)},
+
 	reclaim.QueryProgress:   {roleOperator, costState | costTables | costScan, decodeJSON((*Service).handleRetirementProgress)},
 	reclaim.QueryStranded:   {roleOperator, costState | costTables | costScan, decodeJSON((*Service).handleStranded)},
 	reclaim.QueryUnresolved: {roleOperator, costState | costTables | costScan, decodeJSON((*Service).handleUnresolved)},
