@@ -31,7 +31,7 @@ type Block struct {
 
 	encoded []byte
 	hash    proof.Hash
-	// assumedParts are those that Decoded treats as valid, although this replica has not checked them.
+	// assumedParts are the MessageParts that Decoded treats as valid, although this replica has not checked them.
 	assumedParts PartSet
 	// isDecoded is set by the first CheckParts, and hasInvalidPart by one that has failed.
 	isDecoded, hasInvalidPart bool
@@ -141,7 +141,7 @@ func (d Domain) PrepareDigest(view, height uint64, blockHash proof.Hash) proof.H
 	return sha256.Sum256(append(d.appendPosition(storage[:0], "tessera/prepare\x00", view, height), blockHash[:]...))
 }
 
-// PartialPrepareDigest returns what a follower signs that has checked only its part of a block.
+// PartialPrepareDigest returns what a follower signs that has checked only its parts of a block.
 func (d Domain) PartialPrepareDigest(view, height uint64, blockHash proof.Hash) proof.Hash {
 	var storage [128]byte
 	return sha256.Sum256(append(d.appendPosition(storage[:0], "tessera/partial-prepare\x00", view, height), blockHash[:]...))

@@ -16,7 +16,7 @@ type checkState struct {
 	err     error
 	// validParts are those in which CheckParts has found nothing invalid.
 	validParts PartSet
-	// isPartial is set while a follower checks only its own part, at most until partialDeadline.
+	// isPartial is set while a follower checks only its own parts, at most until partialDeadline.
 	isPartial       bool
 	partialDeadline time.Duration
 }
@@ -97,20 +97,32 @@ func (c *Core) advanceCompleteCheck(s *slot) {
 		c.rejection = check.err
 		c.revertFrom(block.Height)
 		c.truncateSlots(int(c.getOffset(block.Height)))
-	case check.validParts == AllParts && c.IsLeader():
-		// Followers take a partial lock to mean that no signature in the block is invalid.
-		s.partialPrepares.digest = c.domain.PartialPrepareDigest(c.state.View, block.Height, block.Hash())
+	case check.isValid || check.validParts == AllParts:
 		c.sendPrepare(s, false)
-	case check.isValid || check.validParts == AllParts || block.hasInvalidPart && c.IsLeader():
-		c.sendPrepare(s, false)
+	case c.IsLeader():
+		c.advanceLeaderCheck(s)
 	case c.needsDecoding(block):
 		c.checkParts(block, 0, func() {})
-	case block.hasInvalidPart || !block.isDecoded && !c.IsLeader():
+	case block.hasInvalidPart || !block.isDecoded:
 		// An invalid signature in another ledger's message does not make the block invalid.
 		var err error
 		c.runCheck(block, func(block *Block) { err = c.application.CheckBlock(block) }, func() { check.isValid, check.err = err == nil, err })
 	default:
 		c.checkParts(block, AllParts&^check.validParts, func() { check.validParts = AllParts })
+	}
+}
+
+// advanceLeaderCheck takes the next step towards the prepare of the leader's own block, whose RequestParts are valid.
+// A partial lock vouches for its MessageParts. If it gets an ordinary one instead, its vote waits for their check.
+func (c *Core) advanceLeaderCheck(s *slot) {
+	switch block := s.block; {
+	case !block.isDecoded:
+		c.checkParts(block, 0, func() {})
+	case block.assumedParts != 0 && c.partialFailureCount >= maxPartialFailureCount:
+		c.checkParts(block, block.assumedParts, func() {})
+	default:
+		s.partialPrepares.digest = c.domain.PartialPrepareDigest(c.state.View, block.Height, block.Hash())
+		c.sendPrepare(s, false)
 	}
 }
 
@@ -131,7 +143,7 @@ func (c *Core) checkParts(block *Block, parts PartSet, recordValid func()) {
 	var isValid bool
 	c.runCheck(block, func(block *Block) { isValid = c.application.CheckParts(block, parts) }, func() {
 		if !block.isDecoded {
-			block.isDecoded, block.assumedParts = true, AllParts
+			block.isDecoded, block.assumedParts = true, MessageParts
 		}
 		block.assumedParts &^= parts
 		if isValid {

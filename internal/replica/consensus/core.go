@@ -54,8 +54,8 @@ type Core struct {
 	unsyncedBytes int
 	// congestionWindow is in bytes.
 	congestionWindow int
-	// partialLockHeight is the height of the last partial lock that a leader has sent.
-	partialLockHeight uint64
+	// partialFailureCount is the result of recordLockKind.
+	partialFailureCount uint64
 
 	stages   [eventloop.StageCount]stage
 	round    round

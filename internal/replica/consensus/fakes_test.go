@@ -134,6 +134,8 @@ type listApplication struct {
 	hasIdleCPU  bool
 	isCorrupt   bool
 	skipsChecks bool
+	// checkedParts is the union of the arguments of CheckParts.
+	checkedParts PartSet
 	onCommit    func(*Block, *proof.CertifiedHeader)
 	// delayTask, unless nil, gets each background task. Otherwise it runs at once.
 	delayTask func(task func())
@@ -192,7 +194,7 @@ func (a *listApplication) CheckBlock(block *Block) error {
 	return nil
 }
 
-// These input names are followed by the index of their part. A forged input makes its block
+// These input names are followed by the index of their request part or message part. A forged input makes its block
 // invalid. An unsigned one, like a message of another ledger, only changes the header.
 const (
 	forgedInput   = "forged"
@@ -200,7 +202,7 @@ const (
 )
 
 func findParts(block *Block, prefix string) (parts PartSet) {
-	for index := range PartCount {
+	for index := range FollowerCount {
 		if hasInput(string(block.Payload), prefix+strconv.Itoa(index)) {
 			parts |= 1 << index
 		}
@@ -209,8 +211,9 @@ func findParts(block *Block, prefix string) (parts PartSet) {
 }
 
 func (a *listApplication) CheckParts(block *Block, parts PartSet) bool {
+	a.checkedParts |= parts
 	block.Decoded = "all signatures are assumed to be valid"
-	return a.skipsChecks || (findParts(block, forgedInput)|findParts(block, unsignedInput))&parts == 0
+	return a.skipsChecks || (findParts(block, forgedInput)|findParts(block, unsignedInput)<<FollowerCount)&parts == 0
 }
 
 func (a *listApplication) ExecuteBlock(block *Block) proof.Header {

@@ -45,6 +45,7 @@ func (c *Core) setLock(lock *Lock, chain []*Block) {
 	c.lock, c.lockedBlocks = lock, chain
 	c.adoptChain(chain)
 	c.getSlot(lock.Height).hasPartialLock = lock.IsPartial
+	c.recordLockKind(lock, chain[len(chain)-1])
 	if len(chain) > 2 {
 		c.counters.DeepLocks++
 	}

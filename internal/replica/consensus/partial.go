@@ -5,21 +5,30 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/proof"
 )
 
-// While all four replicas keep up, each follower checks only a third of a block's signatures,
-// and sends a partial prepare. The partial prepares of all three followers form a lock: either
-// the leader is honest and has checked everything, or all three followers are honest.
-// A follower that gets no lock in time checks the rest, and sends a prepare of the same block.
+// While all four replicas keep up, each follower checks only some parts of a block, and sends a
+// partial prepare. The partial prepares of all three followers form a lock. Two replicas, and
+// so an honest one, have then checked each part: the leader and a follower each request part,
+// and two followers each message part. A follower that gets no lock in time checks the rest,
+// and sends a prepare of the same block.
 const (
-	// PartCount is the number of followers, each of which checks one part of a block.
-	PartCount = proof.ReplicaCount - 1
+	// FollowerCount is the number of request parts, and that of message parts.
+	FollowerCount = proof.ReplicaCount - 1
+	// RequestParts hold the signatures of requests and the proofs of deliveries. An invalid
+	// one makes the block invalid, so the leader has checked them before its proposal.
+	RequestParts PartSet = 1<<FollowerCount - 1
+	// MessageParts hold the signatures in other ledgers' messages. An invalid one changes only the result of execution.
+	MessageParts = RequestParts << FollowerCount
 	// AllParts is the whole block.
-	AllParts PartSet = 1<<PartCount - 1
+	AllParts = RequestParts | MessageParts
+	// PartCount is the number of parts in AllParts.
+	PartCount = 2 * FollowerCount
 
-	// Followers stop checking in parts after maxPartialFailureCount blocks without a partial lock.
-	// They try again at each multiple of partialRetryInterval, so that all choose the same height.
+	// Followers stop waiting after maxPartialFailureCount consecutive blocks without a partial lock.
+	// They wait again at each multiple of partialRetryInterval, so that all choose the same height.
 	maxPartialFailureCount = 4
 	partialRetryInterval   = 16
 
@@ -50,29 +59,49 @@ func (s *slot) needsConfirmation(block *Block) bool {
 	return !s.hasPartialLock && block.assumedParts != 0
 }
 
-// expectsPartialLock reports whether all three followers will probably check block in parts, and in time.
+// recordLockKind counts the consecutive blocks that were large enough for a partial lock and got an ordinary one.
+func (c *Core) recordLockKind(lock *Lock, block *Block) {
+	if lock.IsPartial {
+		c.partialFailureCount = 0
+	} else if len(block.Payload) >= c.options.PartialCheckBytes {
+		c.partialFailureCount++
+	}
+}
+
+// expectsPartialLock reports whether the partial prepares of block will probably arrive in time, if all followers send one.
 func (c *Core) expectsPartialLock(block *Block) bool {
-	hasRecentLock := max(block.Height, c.partialLockHeight)-min(block.Height, c.partialLockHeight) <= maxPartialFailureCount
+	return c.partialFailureCount < maxPartialFailureCount || block.Height%partialRetryInterval == 0
+}
+
+// startsWithPartialCheck reports whether a follower checks its own parts of block first. It does so for
+// a large block even if it will not wait, so that partial locks resume as soon as the slowest follower keeps up.
+func (c *Core) startsWithPartialCheck(block *Block) bool {
 	// The monitor would attribute the wait for a slow follower to the leader.
 	hasSlowRounds := c.monitor.slowTime > slowPeriod/2
 	hasLaggingPeer := slices.ContainsFunc(c.peers[:], func(p peer) bool { return p.isLagging })
 	return len(block.Payload) >= c.options.PartialCheckBytes && c.countVotingReplicas() == proof.ReplicaCount &&
-		!hasSlowRounds && !hasLaggingPeer && (!c.hasDistantPeer(len(block.Payload)) || !c.application.HasIdleCPU()) && (hasRecentLock || block.Height%partialRetryInterval == 0)
+		!hasSlowRounds && !hasLaggingPeer && (!c.hasDistantPeer(len(block.Payload)) || !c.application.HasIdleCPU()) && (c.expectsPartialLock(block) || c.isLarge(block))
+}
+
+// getOwnParts returns a follower's request part and the two other message parts. Keys select
+// the parts, so a follower with the requests of a very busy key does not get its messages too.
+func (c *Core) getOwnParts() PartSet {
+	requestPart := PartSet(1) << ((c.index + FollowerCount - c.Leader()) % proof.ReplicaCount)
+	return requestPart | MessageParts&^(requestPart<<FollowerCount)
 }
 
 // advancePartialCheck takes a follower's next step towards the partial prepare of s.
 func (c *Core) advancePartialCheck(s *slot) {
-	ownPart := PartSet(1) << ((c.index + PartCount - c.Leader()) % proof.ReplicaCount)
-	switch block, check := s.block, &s.check; {
+	switch block, check, ownParts := s.block, &s.check, c.getOwnParts(); {
 	case block.hasInvalidPart:
 		check.isPartial = false
 	case c.needsDecoding(block):
 		c.checkParts(block, 0, func() {})
 	case check.validParts == 0:
-		c.checkParts(block, ownPart, func() { check.validParts = ownPart })
+		c.checkParts(block, ownParts, func() { check.validParts = ownParts })
 	default:
 		c.sendPrepare(s, true)
-		check.partialDeadline = c.timers.elapsed + c.computePartialTimeout(block)
+		check.isPartial, check.partialDeadline = c.expectsPartialLock(block), c.timers.elapsed+c.computePartialTimeout(block)
 	}
 }
 
@@ -95,9 +124,15 @@ func (c *Core) getPartialDeadline() time.Duration {
 	return deadline
 }
 
+// expirePartialChecks restarts the timeout of a block that waits for the execute stage. An earlier
+// lock would not advance its vote, and the remaining checks would take CPU time from that stage.
 func (c *Core) expirePartialChecks() {
 	for _, s := range c.listUnlockedSlots() {
-		if s.check.isPartial && c.hasSigned(&s.partialPrepares) && c.timers.elapsed >= s.check.partialDeadline {
+		switch {
+		case !s.check.isPartial || !c.hasSigned(&s.partialPrepares):
+		case c.stages[eventloop.ExecuteStage].isBusy() && s.block.Height > c.getExecutedHeight():
+			s.check.partialDeadline = c.timers.elapsed + c.computePartialTimeout(s.block)
+		case c.timers.elapsed >= s.check.partialDeadline:
 			s.check.isPartial = false
 			c.counters.PartialPrepareTimeouts++
 		}

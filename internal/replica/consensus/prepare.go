@@ -61,7 +61,7 @@ func (c *Core) maybeAcceptProposal() bool {
 	} else {
 		c.coverPrepare(height)
 		c.revertFrom(height)
-		s = &slot{block: block, isNew: true, needsPrepare: true, check: checkState{isPartial: c.expectsPartialLock(block)}}
+		s = &slot{block: block, isNew: true, needsPrepare: true, check: checkState{isPartial: c.startsWithPartialCheck(block)}}
 		c.round.slots = append(c.round.slots, s)
 	}
 	s.startedAt, s.isTimed = startedAt, true

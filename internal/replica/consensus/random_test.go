@@ -189,9 +189,9 @@ func (s *schedule) nameInput(receiver *node, step int) string {
 	switch {
 	case s.options.PartialCheckBytes == 0:
 	case step%8 == 0:
-		return fmt.Sprint(unsignedInput, step%PartCount)
+		return fmt.Sprint(unsignedInput, step%FollowerCount)
 	case step%8 == 1 && receiver.isLiar:
-		return fmt.Sprint(forgedInput, step%PartCount)
+		return fmt.Sprint(forgedInput, step%FollowerCount)
 	}
 	return fmt.Sprint(step)
 }

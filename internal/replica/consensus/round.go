@@ -147,7 +147,7 @@ func (c *Core) handleLock(from uint8, lock *Lock) {
 	default:
 		c.buffer.addLock(c.getOffset(lock.Height), from, lock)
 		if lock.IsPartial && from == c.Leader() {
-			c.partialLockHeight = lock.Height
+			c.partialFailureCount = 0 // A follower that is behind never accepts this lock.
 		}
 	}
 }

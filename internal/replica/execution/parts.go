@@ -14,8 +14,7 @@ import (
 // signatureChunkSize is the number of signatures that is worth a thread's wake-up.
 const signatureChunkSize = 128
 
-// uncheckedParts holds, by part, what decoding a block has assumed to be valid. The key or the sending
-// ledger selects the part, so that a follower needs precomputed tables for only a third of the keys.
+// uncheckedParts holds, by part, what decoding a block has assumed to be valid. The key or the sending ledger selects the part.
 type uncheckedParts struct {
 	mutex      sync.Mutex
 	signatures [consensus.PartCount][]signing.Item
@@ -25,12 +24,18 @@ type uncheckedParts struct {
 
 var uncheckedPartsPool = sync.Pool{New: func() any { return new(uncheckedParts) }}
 
+// signatureRecorder adds signatures to the consensus.FollowerCount parts from firstPartIndex on.
+type signatureRecorder struct {
+	*uncheckedParts
+	firstPartIndex uint8
+}
+
 // VerifyBatch implements signing.Verifier. It only records items, and reports them as valid.
-func (u *uncheckedParts) VerifyBatch(items []signing.Item, valid []bool) {
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
+func (r signatureRecorder) VerifyBatch(items []signing.Item, valid []bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	for index := range items {
-		part := &u.signatures[items[index].PublicKey[0]%consensus.PartCount]
+		part := &r.signatures[r.firstPartIndex+items[index].PublicKey[0]%consensus.FollowerCount]
 		*part, valid[index] = append(*part, items[index]), true
 	}
 }
@@ -88,13 +93,13 @@ func (e *Engine) splitIntoParts(block *consensus.Block) (*Inputs, error) {
 		if err != nil {
 			return nil, err
 		}
-		inputs.Requests = e.prepareProposedRequests(requests, unchecked)
+		inputs.Requests = e.prepareProposedRequests(requests, signatureRecorder{unchecked, 0})
 		for _, delivery := range inputs.Deliveries {
-			part := &unchecked.deliveries[delivery.Sender()%consensus.PartCount]
+			part := &unchecked.deliveries[delivery.Sender()%consensus.FollowerCount]
 			*part = append(*part, delivery)
 		}
 	}
-	e.deferBatches(inputs, unchecked)
+	e.deferBatches(inputs, signatureRecorder{unchecked, consensus.FollowerCount})
 	e.prepareBatches(inputs, func() {})
 	block.Decoded, inputs.unchecked = inputs, unchecked
 	return inputs, checkRequests(inputs.Requests)

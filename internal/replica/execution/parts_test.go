@@ -18,7 +18,7 @@ import (
 
 func acceptDeliveries([]*proof.Delivery) error { return nil }
 
-// listFailingParts checks each part of payload as its follower would.
+// listFailingParts checks each part of payload separately.
 func listFailingParts(engine *Engine, payload blockdata.Payload, verifyDeliveries DeliveryVerifier) (partIndexes []int) {
 	for index := range consensus.PartCount {
 		isValid := engine.CheckParts(&consensus.Block{Height: 1, Payload: payload.Encode()}, 1<<index, verifyDeliveries)
@@ -43,14 +43,14 @@ func TestOneFollowerFindsEachForgedOrder(t *testing.T) {
 	if len(failing) > 0 {
 		t.Fatalf("parts %v of the genuine orders fail, expected none", failing)
 	}
-	var failureCounts [consensus.PartCount]int
+	var failureCounts [consensus.FollowerCount]int
 	for index := 0; index < len(requests); index += 7 {
 		signatureByte := &requests[index][len(requests[index])-len(receipt.Signature{})]
 		*signatureByte ^= 1
 		failing = listFailingParts(engine, blockdata.Payload{Requests: requests}, acceptDeliveries)
 		*signatureByte ^= 1
-		if len(failing) != 1 {
-			t.Fatalf("parts %v fail with forged order %d, expected one", failing, index)
+		if len(failing) != 1 || !consensus.RequestParts.Contains(failing[0]) {
+			t.Fatalf("parts %v fail with forged order %d, expected one request part", failing, index)
 		}
 		failureCounts[failing[0]]++
 	}
@@ -74,13 +74,13 @@ func TestOneFollowerFindsEachForgedDelivery(t *testing.T) {
 			}
 			return nil
 		})
-		if len(failing) != 1 {
-			t.Errorf("parts %v fail with a forged delivery of ledger %d, expected one", failing, id+1)
+		if len(failing) != 1 || !consensus.RequestParts.Contains(failing[0]) {
+			t.Errorf("parts %v fail with a forged delivery of ledger %d, expected one request part", failing, id+1)
 		}
 	}
 }
 
-func TestLeaderAndOneFollowerFindAForgedExport(t *testing.T) {
+func TestOneMessagePartHasAForgedExport(t *testing.T) {
 	engine, state := newTestEngine(t), prooftest.NewState(0, 1)
 	state.Controller = 1
 	transfer := prooftest.NewTransfer(state, 0)
@@ -89,7 +89,7 @@ func TestLeaderAndOneFollowerFindAForgedExport(t *testing.T) {
 		payload := blockdata.Payload{Deliveries: [][]byte{sender.SendMessages(0, export).Encoded}}
 		failing := listFailingParts(engine, payload, acceptDeliveries)
 		own := &consensus.Block{Height: 1, Payload: payload.Encode(), Decoded: engine.DecodePayload(payload.Encode())}
-		isValid := engine.CheckParts(own, consensus.AllParts, acceptDeliveries)
+		isValid := engine.CheckParts(own, consensus.MessageParts, acceptDeliveries)
 		if len(failing) != expectedCount || isValid != (expectedCount == 0) {
 			t.Errorf("with %d forged exports, parts %v fail and the leader's result is %t", expectedCount, failing, isValid)
 		}
