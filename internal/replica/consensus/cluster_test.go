@@ -108,7 +108,7 @@ func (n *node) start() {
 	c.startCount++
 	n.log.dropBlockWithoutCommit()
 	n.log.syncedCount = len(n.log.records)
-	n.application = &listApplication{log: n.log, onCommit: c.checkAgreement}
+	n.application = &listApplication{log: n.log, onCommit: c.checkAgreement, skipsChecks: n.isLiar}
 	config := Config{
 		ID: proof.ReplicaID{Index: n.index}, Keyring: c.keyring, Signer: newReplicaSigner(n.index),
 		Log: n.log, Marks: &n.marks, Network: n, Application: n.application, Options: c.options,

@@ -136,7 +136,7 @@ type listApplication struct {
 	skipsChecks bool
 	// checkedParts is the union of the arguments of CheckParts.
 	checkedParts PartSet
-	onCommit    func(*Block, *proof.CertifiedHeader)
+	onCommit     func(*Block, *proof.CertifiedHeader)
 	// delayTask, unless nil, gets each background task. Otherwise it runs at once.
 	delayTask func(task func())
 	// stageTasks have been started, and the test has not ended them.

@@ -139,7 +139,7 @@ func runRandomSchedule(t *testing.T, seed uint64, newDisk []logRecord, options O
 
 // addLiar starts a second node with the key of liar, which then takes the disks of other nodes.
 func (s *schedule) addLiar(liar *node) {
-	liar.isLiar = true
+	liar.isLiar, liar.application.skipsChecks = true, true
 	s.nodes = append(s.nodes, &node{cluster: s.cluster, index: liar.index, log: liar.log.clone(), isLiar: true})
 	s.loseDisks = func(other *node) {
 		liar.core, liar.log = nil, &memoryLog{} // It keeps this empty disk if other is liar.
