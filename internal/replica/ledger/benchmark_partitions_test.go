@@ -17,7 +17,7 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 )
 
-var benchmarkRoundCount = flag.Int("rounds", 180, "measured blocks of BenchmarkPartitions")
+var benchmarkRoundCount = flag.Int("rounds", 180, "measured blocks of BenchmarkPartitions and BenchmarkEngine")
 
 // benchmarkThreadCounts take turns of blocksPerTurn. 0 is one thread without partitions. They ascend, because a kernel can take long to spread threads.
 var benchmarkThreadCounts = []int{0, 1, 2, 4, 6, 8}
@@ -50,22 +50,27 @@ func BenchmarkPartitions(b *testing.B) {
 				blocks = append(blocks, block)
 			}
 		}
-		w.runBlock = func(id label.LedgerID, execute func(ledger.Output) [32]byte) {
-			var output bufferedOutput
-			execute(&output)
-			for _, sent := range output.messages {
-				w.receiveMessage(id, sent.to, sent.encoded)
-			}
-		}
-		for _, target := range w.nodes {
-			target.ThreadCount = runtime.GOMAXPROCS(0)
-		}
-		w.issueReceipts(*benchmarkReceiptCount)
-		for range int((workloadLifetime+time.Second)/roundInterval) + *benchmarkRoundCount {
-			w.runRound(roundSize)
-		}
+		w.runRecordedRounds(roundSize)
 		replayWorkloadBlocks(b, newNode(0, w.nodes[0].Manifest(), 0, 0, table.Options{}), blocks)
 	})
+}
+
+// runRecordedRounds issues the receipts, and runs the rounds until pruning is steady and then the measured ones.
+func (w *workload) runRecordedRounds(roundSize int) {
+	w.runBlock = func(id label.LedgerID, execute func(ledger.Output) [32]byte) {
+		var output bufferedOutput
+		execute(&output)
+		for _, sent := range output.messages {
+			w.receiveMessage(id, sent.to, sent.encoded)
+		}
+	}
+	for _, target := range w.nodes {
+		target.ThreadCount = runtime.GOMAXPROCS(0)
+	}
+	w.issueReceipts(*benchmarkReceiptCount)
+	for range int((workloadLifetime+time.Second)/roundInterval) + *benchmarkRoundCount {
+		w.runRound(roundSize)
+	}
 }
 
 func replayWorkloadBlocks(b *testing.B, target *node, blocks []workloadBlock) {

@@ -34,6 +34,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/internal/replica/tracing"
 	"github.com/tevora-clearing/tessera/internal/replica/transport"
+	"github.com/tevora-clearing/tessera/internal/replica/workers"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -103,7 +104,7 @@ type server struct {
 
 	backgroundTasks  sync.WaitGroup
 	stageNanoseconds [eventloop.StageCount]atomic.Int64
-	parallelRunner
+	workers.Runner
 	peerQuotas [label.MaxLedgers][proof.ReplicaCount]sourceQuota
 
 	// Only the event loop uses these.

@@ -38,7 +38,7 @@ var (
 		"internal/clients/health internal/clients/incident internal/clients/retirement internal/benchmark/calllog internal/benchmark/workload",
 		"client internal/replica/server",
 		"internal/replica/rebuild internal/replica/bucket",
-		"internal/replica/storage internal/replica/transport internal/replica/sharedmachine internal/clients/listing internal/clients/termsform internal/clients/following internal/clients/orderstore",
+		"internal/replica/storage internal/replica/transport internal/replica/workers internal/replica/sharedmachine internal/clients/listing internal/clients/termsform internal/clients/following internal/clients/orderstore",
 		"internal/common/identity internal/common/objectstore api/service",
 		"internal/common/buildinfo internal/common/commandsigner internal/common/connlimit internal/common/durable internal/common/heapsize internal/common/hostdial internal/common/logqueue internal/common/rawsocket internal/common/strictjson internal/common/timing",
 	}

@@ -1,4 +1,5 @@
-package server
+// Package workers runs parallel work on the threads of a process.
+package workers
 
 import (
 	"runtime"
@@ -6,27 +7,28 @@ import (
 	"sync/atomic"
 )
 
-// parallelRunner implements the methods of replica.Host that run parallel work.
+// Runner implements the methods of replica.Host that run parallel work.
 //
 // The execute stage limits a busy ledger, and alternates between parallel and serial steps. The Go scheduler has no
 // priorities, so other work would take half of the cores during the former, and leave them idle during the latter.
-type parallelRunner struct {
+type Runner struct {
 	// priority is locked while RunParallelFirst has indexes that no thread has started.
 	priority sync.RWMutex
 }
 
 // RunParallel implements replica.Host.
-func (r *parallelRunner) RunParallel(count int, work func(index int)) {
-	runWorkers(count, work, r.waitForPriorityWork)
+func (r *Runner) RunParallel(count int, work func(index int)) {
+	runWorkers(count, work, r.WaitForPriorityWork)
 }
 
-func (r *parallelRunner) waitForPriorityWork() {
+// WaitForPriorityWork returns once RunParallelFirst needs no further thread.
+func (r *Runner) WaitForPriorityWork() {
 	r.priority.RLock()
 	defer r.priority.RUnlock()
 }
 
 // RunParallelFirst implements replica.Host. work must not call it.
-func (r *parallelRunner) RunParallelFirst(count int, work func(index int)) {
+func (r *Runner) RunParallelFirst(count int, work func(index int)) {
 	if count == 0 {
 		return
 	}

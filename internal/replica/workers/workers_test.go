@@ -1,4 +1,4 @@
-package server
+package workers
 
 import (
 	"sync"
@@ -7,7 +7,7 @@ import (
 )
 
 func TestParallelWorkRunsEachIndexOnce(t *testing.T) {
-	var runner parallelRunner
+	var runner Runner
 	var callers sync.WaitGroup
 	for _, run := range []func(int, func(int)){runner.RunParallel, runner.RunParallel, runner.RunParallelFirst} {
 		callers.Go(func() {
@@ -26,7 +26,7 @@ func TestParallelWorkRunsEachIndexOnce(t *testing.T) {
 }
 
 func TestOnlyTheCallerWorksWhilePriorityWorkWaits(t *testing.T) {
-	var runner parallelRunner
+	var runner Runner
 	runner.priority.Lock()
 	defer runner.priority.Unlock()
 	nextIndex := 0
