@@ -76,6 +76,7 @@ func (r *report) checkCriteria(workload workload.Parameters, expectedDigest stri
 type comparison struct {
 	workload      workload.Parameters
 	startRates    map[string]int
+	fixedRates    []int
 	trialTimeout  time.Duration
 	peerArguments []string
 	binaryPath    string
@@ -89,6 +90,9 @@ func (c *comparison) compareSystems(ctx context.Context, output io.Writer) (err 
 				system, rate, tesseraSystem, peerSystem, minRate)
 		}
 	}
+	if slices.ContainsFunc(c.fixedRates, func(rate int) bool { return rate < minRate }) {
+		return fmt.Errorf("--rates is %v, expected rates of at least %d", c.fixedRates, minRate)
+	}
 	c.directory, err = os.MkdirTemp("", "tessera-peer-")
 	if err != nil {
 		return err
@@ -97,6 +101,24 @@ func (c *comparison) compareSystems(ctx context.Context, output io.Writer) (err 
 	if err := c.prepareBinary(ctx); err != nil {
 		return err
 	}
+	if len(c.fixedRates) > 0 {
+		return c.runFixedRates(ctx, output)
+	}
+	return c.searchRates(ctx, output)
+}
+
+func (c *comparison) runFixedRates(ctx context.Context, output io.Writer) error {
+	for _, rate := range c.fixedRates {
+		for _, system := range []string{peerSystem, tesseraSystem} {
+			if _, err := c.runTrial(ctx, output, system, rate); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *comparison) searchRates(ctx context.Context, output io.Writer) (err error) {
 	highestRates := map[string]int{}
 	for _, system := range slices.Sorted(maps.Keys(c.startRates)) {
 		highestRates[system], err = findHighestRate(c.startRates[system], func(rate int) (bool, error) {

@@ -45,9 +45,11 @@ func newCompareCommand() *cobra.Command {
 	flags.Uint64Var(&c.workload.Seed, "seed", 1, "seed of the traces")
 	flags.StringToIntVar(&c.startRates, "start-rates", map[string]int{tesseraSystem: 16000, peerSystem: 4000},
 		"first rate of each system's search; a system that is not listed is skipped")
+	flags.IntSliceVar(&c.fixedRates, "rates", nil, "run one trial of both systems at each of these rates, instead of the search")
 	flags.DurationVar(&c.trialTimeout, "timeout", 3*time.Minute, "time for a trial's set-up, backlog and final read, beyond --seconds")
 	flags.StringSliceVar(&c.peerArguments, "peer-arguments", nil, "further arguments of 'bench cometbft'")
 	flags.StringVar(&c.binaryPath, "binary", "", "tessera executable to measure (default: build the parent directory)")
+	command.MarkFlagsMutuallyExclusive("rates", "start-rates")
 	command.AddCommand(newPeerCommand())
 	return command
 }
