@@ -159,3 +159,13 @@ What stands in the way now:
 1. **The busiest ledger's execute stage.** It computes for about half of its busy time and waits for its workers in the rest, and the next block's execution cannot start meanwhile.
 2. **That leader's CPU time, without IFMA.** It encodes the whole archive and merges its index like each follower, although it has the least time for that.
 3. **The auditors** at this rate.
+
+
+## After the work on the busiest leader
+
+The questions for the next clusters:
+
+1. Does the busiest ledger now have slack at 300,000/s for 10 minutes, do the auditors keep up, and what does its leader's profile show? That needs 40 + 6 machines, as before.
+2. On the final code: does that hold in three runs, what is the highest rate for 60 s, and how long is the recovery from each leader fault?
+3. How does the highest rate grow with the number of machines? Subsets of one cluster answer that, so that the hosts are the same.
+4. Do four sites, three sites and a power loss still behave as before, and does a recorded sample of the receipts pass `tessera check`?
