@@ -168,9 +168,12 @@ type HoldingsFilter struct {
 	Kind string `json:"kind,omitzero"`
 	// OwnedBy is for a query with AsHolder.
 	OwnedBy receipt.PublicKey `json:"owned_by,omitzero"`
+	// MinDivisibleQuantity omits the smaller receipts, unless they are indivisible.
+	MinDivisibleQuantity uint64 `json:"min_divisible_quantity,omitzero,string"`
 }
 
-// SelectsState reports whether f selects a state with kind and owner.
-func (f *HoldingsFilter) SelectsState(kind string, owner receipt.PublicKey) bool {
-	return (f.Kind == "" || f.Kind == kind) && (f.OwnedBy == receipt.PublicKey{} || f.OwnedBy == owner)
+// SelectsState reports whether f selects state.
+func (f *HoldingsFilter) SelectsState(state *receipt.State) bool {
+	return (f.Kind == "" || f.Kind == state.Kind) && (f.OwnedBy == receipt.PublicKey{} || f.OwnedBy == state.Owner) &&
+		(state.Backing.Total() >= f.MinDivisibleQuantity || state.Terms.IsIndivisible())
 }

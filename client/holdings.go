@@ -36,7 +36,7 @@ type Owner struct {
 }
 
 func (o *Owner) selectsState(state *receipt.State) bool {
-	if !o.filter.SelectsState(state.Kind, state.Owner) {
+	if !o.filter.SelectsState(state) {
 		return false
 	}
 	if o.AsHolder {

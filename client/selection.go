@@ -18,7 +18,7 @@ import (
 
 const (
 	// A selection reads the holdings in parts of growing size, and stops at the first that completes it.
-	minSelectionPartSize, maxSelectionPartSize = 2048, 65536
+	minSelectionPartSize, maxSelectionPartSize = 2048, 16384
 	// busyReceiptTimeout bounds the wait for receipts of open orders, while none of those changes.
 	busyReceiptTimeout                         = 5 * time.Second
 	minSelectionInterval, maxSelectionInterval = 10 * time.Millisecond, 250 * time.Millisecond
@@ -58,7 +58,7 @@ func compareSources(a, b Payment) int {
 // Options.AllowTainted says, and waits for those of open orders if it needs them. FromOwners and ExpectedVersions apply to states.
 //
 // No other selection of c takes the same receipts until the order is refused, or until ctx ends before the order is submitted.
-// One of another Client can, and then one of the two orders is refused.
+// One of another Client can, and then one of the two orders is refused; SubmitSelection then selects again.
 func (c *Client) BuildPayments(ctx context.Context, items []receipt.Item, states []receipt.State, payments []Payment, destination label.LedgerID, options Options) (*Request, error) {
 	if err := options.CheckInputs(states); err != nil && len(states) > 0 {
 		return nil, err
@@ -84,7 +84,7 @@ func (c *Client) BuildPayments(ctx context.Context, items []receipt.Item, states
 		// Each later payment needs at least one input, and two outputs if it has change.
 		maxOutputs := receipt.MaxOutputs - s.countOutputs() - 2*len(payments)
 		err := s.selectInputs(ctx, &group[0].Source, func(pool *candidatePool) ([]receipt.Item, []receipt.State, error) {
-			defer pool.dropSmallCandidates()
+			defer pool.dropCandidates()
 			return pool.allocatePayments(group, min(maxOutputs, receipt.MaxInputs-len(s.states)-len(payments)), maxOutputs)
 		})
 		if err != nil {
@@ -113,13 +113,14 @@ type selector struct {
 	reservation *reservation
 	items       []receipt.Item
 	states      []receipt.State
+	memory      listing.PeakReservation
 }
 
 // chooseFunc returns items and their inputs, or an error that matches ErrNoSelection.
 type chooseFunc func(*candidatePool) ([]receipt.Item, []receipt.State, error)
 
 func (c *Client) newSelector(ctx context.Context, items []receipt.Item, states []receipt.State, options Options) *selector {
-	return &selector{c, options, c.reservations.newReservation(ctx), slices.Clone(items), slices.Clone(states)}
+	return &selector{client: c, options: options, reservation: c.reservations.newReservation(ctx, len(states)), items: slices.Clone(items), states: slices.Clone(states)}
 }
 
 func (s *selector) countOutputs() (count int) {
@@ -190,7 +191,9 @@ func (s *selector) chooseFromParts(ctx context.Context, pool *candidatePool, cho
 	}
 	var cursor api.ListCursor
 	for partSize := minSelectionPartSize; ; partSize = min(2*partSize, maxSelectionPartSize) {
-		part, err := s.client.ListHoldingsPart(ctx, scope, ledgers, cursor, partSize)
+		scope.filter.MinDivisibleQuantity = pool.minDivisibleQuantity
+		part, err := s.client.ListHoldingsPart(s.memory.StartListing(ctx, len(pool.candidates)), scope, ledgers, cursor, partSize)
+		err = cmp.Or(s.memory.Err(), err)
 		if err != nil && !errors.Is(err, ErrTaintUnverified) { // The order's ledgers check the taint too.
 			return nil, nil, fmt.Errorf("list the %s of %v: %w", scope.filter.Kind, pool.source.Owner.PublicKey.Address(), err)
 		}

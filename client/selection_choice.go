@@ -100,25 +100,13 @@ func (p *candidatePool) allocatePayments(payments []Payment, maxInputs, maxOutpu
 	return items, states, nil
 }
 
-// dropSmallCandidates keeps only the divisible candidates that one order could need, so that each further part of a long list costs the same.
-func (p *candidatePool) dropSmallCandidates() {
-	if len(p.candidates) <= receipt.MaxInputs {
-		return
-	}
-	divisible, _ := sortCandidates(p.candidates)
-	for _, dropped := range divisible[min(receipt.MaxInputs, len(divisible)):] {
-		p.droppedSum, dropped.quantity = addSaturating(p.droppedSum, dropped.quantity), 0
-	}
-	p.candidates = slices.DeleteFunc(p.candidates, func(current candidate) bool { return current.quantity == 0 })
-}
-
 // chooseCandidates returns at most maxCount candidates that cover quantity. Only the last may exceed it, and is then divisible.
 // It takes lots that cannot be split only for what the divisible receipts do not cover, unless one lot has exactly quantity.
 func (p *candidatePool) chooseCandidates(candidates []candidate, quantity uint64, maxCount int) ([]*candidate, error) {
 	format := func(value uint64) string { return p.manifest.FormatQuantity(p.source.Kind, value) }
 	divisible, lots := sortCandidates(candidates)
 	all := slices.Concat(divisible, lots)
-	if total := addSaturating(sumCandidates(all), p.droppedSum); total < quantity {
+	if total := addSaturating(sumCandidates(all), p.droppedSum); total < quantity && p.minDivisibleQuantity == 0 {
 		return nil, p.newError("the quantity is %s, but %s is available", format(quantity), format(total))
 	}
 	slices.SortStableFunc(all, func(a, b *candidate) int { return cmp.Compare(b.quantity, a.quantity) })
@@ -140,7 +128,7 @@ func (p *candidatePool) chooseCandidates(candidates []candidate, quantity uint64
 		return append(search.chosen, coverWithDivisible(divisible, quantity-sumCandidates(search.chosen))...), nil
 	}
 	finding := "no set of them has"
-	if search.stepCount > maxLotSearchSteps {
+	if search.stepCount > maxLotSearchSteps || p.hasSampledLots {
 		finding = "a bounded search found no set of them with"
 	}
 	if search.bestSum == 0 {
@@ -226,6 +214,7 @@ func (s *lotSearch) extendChoice(first int, sum uint64) bool {
 
 // mergeSmallest returns one merge of the smallest divisible candidates.
 func (p *candidatePool) mergeSmallest() ([]receipt.Item, []receipt.State, error) {
+	p.candidates = slices.DeleteFunc(p.candidates, func(current candidate) bool { return !current.isDivisible })
 	divisible, _ := sortCandidates(p.candidates)
 	var groups [label.MaxLedgers][]receipt.State
 	isRegistered := p.manifest.GetKind(p.source.Kind) != nil

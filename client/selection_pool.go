@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"math/big"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,6 +11,13 @@ import (
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
+)
+
+const (
+	// maxPooledLots bounds the lots that a pool keeps besides the receipt.MaxInputs largest.
+	maxPooledLots = 8192
+	// After it has dropped maxSummedCandidates, a pool lists only the divisible receipts that are larger than one of its own.
+	maxSummedCandidates = 4096
 )
 
 // exclusion is why a listed receipt is not a candidate.
@@ -44,9 +52,14 @@ type candidatePool struct {
 	// isListed has the IDs of the candidates and of the order's other inputs.
 	isListed   map[receipt.ID]bool
 	candidates []candidate
-	// droppedSum is the quantity that dropSmallCandidates has removed.
-	droppedSum uint64
-	excluded   [exclusionCount]big.Int
+	// droppedSum and droppedCount are those of the candidates that dropCandidates has removed.
+	droppedSum   uint64
+	droppedCount int
+	// minDivisibleQuantity, unless 0, is that of the further parts of the list. The pool's sums then omit the smaller receipts.
+	minDivisibleQuantity uint64
+	// hasSampledLots means that a dropped lot may have been needed.
+	hasSampledLots bool
+	excluded       [exclusionCount]big.Int
 	// busyIDs are those with excludedBusy.
 	busyIDs     []receipt.ID
 	unavailable label.Set
@@ -77,6 +90,43 @@ func (p *candidatePool) addViews(views []*message.ReceiptView) {
 		if cause == excludedBusy {
 			p.busyIDs = append(p.busyIDs, state.ID)
 		}
+	}
+}
+
+// dropCandidates bounds the pool, so that each further part of a long list costs the same. It keeps
+// the divisible candidates that one order could need, and lots from the whole range of their sizes.
+func (p *candidatePool) dropCandidates() {
+	if len(p.candidates) <= receipt.MaxInputs {
+		return
+	}
+	divisible, lots := sortCandidates(p.candidates)
+	var usableLots []*candidate
+	for index, lot := range lots {
+		if index < receipt.MaxInputs || lots[index-receipt.MaxInputs].quantity != lot.quantity {
+			usableLots = append(usableLots, lot)
+		}
+	}
+	kept := slices.Clone(divisible[:min(receipt.MaxInputs, len(divisible))])
+	stride := 1 + len(usableLots)/maxPooledLots
+	for index, lot := range usableLots {
+		if index < receipt.MaxInputs || index%stride == 0 || index == len(usableLots)-1 {
+			kept = append(kept, lot)
+		}
+	}
+	remaining := make([]candidate, len(kept))
+	for index, current := range kept {
+		remaining[index], current.quantity = *current, 0
+		remaining[index].state = new(current.state.Clone()) // It would keep its whole part in memory.
+	}
+	for _, current := range p.candidates {
+		if current.quantity > 0 {
+			p.droppedSum, p.droppedCount = addSaturating(p.droppedSum, current.quantity), p.droppedCount+1
+			delete(p.isListed, current.state.ID)
+		}
+	}
+	p.candidates, p.hasSampledLots = remaining, p.hasSampledLots || stride > 1
+	if len(divisible) >= receipt.MaxInputs && p.droppedCount > maxSummedCandidates {
+		p.minDivisibleQuantity = addSaturating(remaining[receipt.MaxInputs-1].quantity, 1)
 	}
 }
 

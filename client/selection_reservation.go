@@ -35,6 +35,8 @@ type sourceLock struct {
 // reservation has the states of one order.
 type reservation struct {
 	table *reservationTable
+	// namedCount is the number of the order's first inputs, which the caller has named.
+	namedCount int
 	// keys and isReleased are guarded by table.mutex.
 	keys       []stateKey
 	isReleased bool
@@ -42,8 +44,8 @@ type reservation struct {
 	detachContext func() bool
 }
 
-func (t *reservationTable) newReservation(ctx context.Context) *reservation {
-	r := &reservation{table: t}
+func (t *reservationTable) newReservation(ctx context.Context, namedCount int) *reservation {
+	r := &reservation{table: t, namedCount: namedCount}
 	r.detachContext = context.AfterFunc(ctx, r.deleteKeys)
 	return r
 }

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -129,5 +131,71 @@ func TestSelectionExcludesReceipts(t *testing.T) {
 		if len(pool.candidates) != 1 || pool.candidates[0].quantity != 7 {
 			t.Errorf("%s: candidates are %+v, expected only the first copy of the valid receipt", name, pool.candidates)
 		}
+	}
+}
+
+func TestPoolOfALongListIsBounded(t *testing.T) {
+	const partCount, partSize = 10, 6000
+	for name, getQuantity := range map[string]func(index int) uint64{
+		"equal": func(int) uint64 { return 1000 }, "distinct": func(index int) uint64 { return 1000 + 2*uint64(index) },
+	} {
+		pool, total := newTestPool("tin/A"), uint64(0)
+		for start := 0; start < partCount*partSize; start += partSize {
+			for index := start; index < start+partSize; index++ {
+				pool.addViews([]*message.ReceiptView{newCandidateView(index, "tin/A", getQuantity(index), index%2 == 0)})
+				total += getQuantity(index)
+			}
+			pool.dropCandidates()
+			if limit := maxPooledLots + 2*receipt.MaxInputs + 1; len(pool.candidates) > limit || len(pool.isListed) != len(pool.candidates) {
+				t.Fatalf("%s: the pool has %d candidates and %d IDs, limit is %d", name, len(pool.candidates), len(pool.isListed), limit)
+			}
+		}
+		divisible, lots := sortCandidates(pool.candidates)
+		if sum := sumCandidates(divisible) + sumCandidates(lots) + pool.droppedSum; sum != total || lots[len(lots)-1].quantity != 1000 {
+			t.Errorf("%s: the sum is %d and the smallest lot %d, expected %d and 1000", name, sum, lots[len(lots)-1].quantity, total)
+		}
+		if expected := getQuantity(partCount*partSize-2*receipt.MaxInputs+1) + 1; pool.minDivisibleQuantity != expected {
+			t.Errorf("%s: minDivisibleQuantity is %d, expected %d", name, pool.minDivisibleQuantity, expected)
+		}
+		if pool.hasSampledLots != (name == "distinct") {
+			t.Errorf("%s: hasSampledLots is %t", name, pool.hasSampledLots)
+		}
+	}
+}
+
+// The ledger that is down has the better receipt, and lists it before a page would time out.
+func TestSelectionDoesNotWaitForALedgerThatIsDown(t *testing.T) {
+	t.Parallel()
+	network, script := startFakeNetwork(t), newOutageScripts(t)["no quorum"]
+	network.setScript(script)
+	ctx := newContext(t, hangTimeout)
+	for !network.client.getSession(destinationLedger).isDown(ctx) {
+		requireNoError(t, ctx.Err())
+		time.Sleep(readinessPollInterval)
+	}
+	recovery := newContext(t, pageTimeout*3/4)
+	script.query = func(replica proof.ReplicaID, query *api.Query) []byte {
+		if replica.Ledger == destinationLedger {
+			<-recovery.Done()
+		}
+		if query.Kind == api.QueryHeight {
+			return encodeQuery(1)
+		}
+		return encodeQuery(api.HoldingsResult{ReceiptIDs: new(receipt.ID{byte(replica.Ledger)})[:], IsLastRange: true})
+	}
+	script.read = func(replica proof.ReplicaID, id receipt.ID) *message.ReceiptView {
+		view := network.newView(id, 1, replica.Ledger)
+		view.Confirmed = true
+		if replica.Ledger == destinationLedger {
+			view.State.Backing[0].Quantity /= 2
+		}
+		return view
+	}
+	network.setScript(script)
+	source := Source{Kind: "copper/A", Owner: Owner{PublicKey: network.owner.PublicKey()}, Ledgers: label.NewSet(sourceLedger, destinationLedger)}
+	request, err := network.client.BuildPayments(ctx, nil, nil, []Payment{{source, receipt.Tonne / 2, network.authority.PublicKey()}}, sourceLedger, Options{})
+	requireNoError(t, err)
+	if controller := request.InputStates[0].Controller; controller != sourceLedger {
+		t.Errorf("the input is at ledger %d, expected %d", controller, sourceLedger)
 	}
 }

@@ -60,7 +60,26 @@ func (m *Manifest) ParseQuantity(kind, text string) (uint64, error) {
 	return receipt.ParseQuantity(text)
 }
 
-// FormatQuantity returns quantity in the unit of kind, a result of GetDisplayKind: "24.95 t" or "1000.50 USD".
+// FormatAmount converts the decimal digits of a quantity, which can be negative, to a number in the unit of kind,
+// a result of GetDisplayKind or GetBalanceKind. It returns "" for metal and for an invalid kind.
+func (m *Manifest) FormatAmount(kind, digits string) string {
+	info := m.GetKind(strings.TrimPrefix(kind, UnverifiedKindPrefix))
+	if info == nil {
+		return ""
+	}
+	magnitude := strings.TrimPrefix(digits, "-")
+	return digits[:len(digits)-len(magnitude)] + info.FormatAmount(magnitude)
+}
+
+// GetAmount is FormatAmount for a quantity of one receipt.
+func (m *Manifest) GetAmount(kind string, quantity uint64) string {
+	if m.IsMetal(kind) {
+		return ""
+	}
+	return m.FormatAmount(kind, strconv.FormatUint(quantity, 10))
+}
+
+// FormatQuantity returns quantity in the unit of kind, a result of GetDisplayKind or GetBalanceKind: "24.95 t" or "1000.50 USD".
 func (m *Manifest) FormatQuantity(kind string, quantity uint64) string {
 	if !m.IsMetal(kind) {
 		return m.FormatSum(kind, new(big.Int).SetUint64(quantity))
@@ -71,9 +90,9 @@ func (m *Manifest) FormatQuantity(kind string, quantity uint64) string {
 // FormatSum is FormatQuantity for a value that can be negative or exceed 64 bits.
 func (m *Manifest) FormatSum(kind string, sum *big.Int) string {
 	sign, magnitude := strings.Repeat("-", max(0, -sum.Sign())), new(big.Int).Abs(sum)
-	switch info := m.GetKind(kind); {
-	case info != nil:
-		return sign + info.FormatAmount(magnitude.String()) + " " + info.Code
+	switch amount := m.FormatAmount(kind, sum.String()); {
+	case amount != "":
+		return amount + " " + strings.Replace(kind, ":", " ", 1)
 	case !m.IsMetal(kind):
 		return sum.String() + " units"
 	case magnitude.IsUint64():
@@ -84,13 +103,13 @@ func (m *Manifest) FormatSum(kind string, sum *big.Int) string {
 
 // DescribeQuantity is FormatQuantity, followed by kind unless the unit names it: "24.95 t of copper/A" or "1000.50 USD".
 func (m *Manifest) DescribeQuantity(kind string, quantity uint64) string {
-	if m.GetKind(kind) != nil {
+	if m.GetAmount(kind, quantity) != "" {
 		return m.FormatQuantity(kind, quantity)
 	}
 	return m.FormatQuantity(kind, quantity) + " of " + kind
 }
 
-// IsMetal reports whether the quantities of kind, a result of GetDisplayKind, are milligrams.
+// IsMetal reports whether the quantities of kind, a result of GetDisplayKind or GetBalanceKind, are milligrams.
 func (m *Manifest) IsMetal(kind string) bool {
-	return m.GetKind(strings.TrimPrefix(kind, InvalidKindPrefix)) == nil
+	return m.GetKind(strings.TrimPrefix(strings.TrimPrefix(kind, InvalidKindPrefix), UnverifiedKindPrefix)) == nil
 }

@@ -21,6 +21,9 @@ const (
 // InvalidKindPrefix precedes the kind under which clients show a state that fails Manifest.CheckKind.
 const InvalidKindPrefix = "invalid:"
 
+// UnverifiedKindPrefix precedes the kind under which clients sum cash that may be forged. See Manifest.GetBalanceKind.
+const UnverifiedKindPrefix = "unverified:"
+
 // IsKindCode reports whether kind has the form of a registered kind's code. No result of receipt.NormalizeKind
 // has it, so a registration does not change the unit of the metal that was issued under any such name.
 func IsKindCode(kind string) bool {
@@ -113,12 +116,22 @@ func (m *Manifest) MayIssue(ledger label.LedgerID, kind string) bool {
 	return !IsKindCode(kind)
 }
 
-// GetDisplayKind returns the kind under which to show and to sum state. It has InvalidKindPrefix if state fails CheckKind.
+// GetDisplayKind returns the kind under which to show state. It has InvalidKindPrefix if state fails CheckKind.
 func (m *Manifest) GetDisplayKind(state *receipt.State) string {
 	if m.CheckKind(state.Kind, state.Backing) != message.ReasonNone {
 		return InvalidKindPrefix + state.Kind
 	}
 	return state.Kind
+}
+
+// GetBalanceKind is GetDisplayKind for a current view. Any ledger can invent a state that names a permitted issuer,
+// so live cash has UnverifiedKindPrefix while it is unconfirmed, disputed or tainted.
+func (m *Manifest) GetBalanceKind(view *message.ReceiptView) string {
+	kind := m.GetDisplayKind(&view.State)
+	if isVerified := view.Confirmed && view.TaintedBy.IsEmpty() && view.Label.DisputedBy.IsEmpty(); !isVerified && view.Status.IsLive() && m.GetKind(kind) != nil {
+		return UnverifiedKindPrefix + kind
+	}
+	return kind
 }
 
 func (m *Manifest) appendKinds(buffer []byte) []byte {

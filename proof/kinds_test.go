@@ -6,6 +6,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/testkit/prooftest"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -79,6 +80,25 @@ func TestQuantitiesAreShownInTheUnitOfTheirKind(t *testing.T) {
 	} {
 		if test[0] != test[1] {
 			t.Errorf("text is %q, expected %q", test[0], test[1])
+		}
+	}
+}
+
+func TestOnlyVerifiedCashAddsToABalance(t *testing.T) {
+	manifest := &proof.Manifest{Kinds: []proof.KindInfo{{Code: "USD", Decimals: 2, Issuers: label.NewSet(0)}}}
+	for expected, changeView := range map[string]func(*message.ReceiptView){
+		"USD 12.50 USD":                         func(*message.ReceiptView) {},
+		"unverified:USD 12.50 unverified USD":   func(view *message.ReceiptView) { view.Confirmed = false },
+		"unverified:USD 12.51 unverified USD":   func(view *message.ReceiptView) { view.TaintedBy.Add(1); view.State.Backing[0].Quantity++ },
+		"unverified:USD 12.49 unverified USD":   func(view *message.ReceiptView) { view.Label.DisputedBy.Add(0); view.State.Backing[0].Quantity-- },
+		"invalid:USD 1250 units of invalid:USD": func(view *message.ReceiptView) { view.Confirmed, view.State.Backing[0].Issuer = false, 1 },
+		"tin/A 1.25 g of tin/A":                 func(view *message.ReceiptView) { view.Confirmed, view.State.Kind = false, "tin/A" },
+	} {
+		view := message.ReceiptView{Status: message.StatusActive, Confirmed: true, State: receipt.State{Kind: "USD", Backing: receipt.Backing{{Quantity: 1250}}}}
+		changeView(&view)
+		kind := manifest.GetBalanceKind(&view)
+		if actual := kind + " " + manifest.DescribeQuantity(kind, view.State.Backing.Total()); actual != expected {
+			t.Errorf("got %q, expected %q", actual, expected)
 		}
 	}
 }

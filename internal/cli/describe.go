@@ -117,7 +117,7 @@ func (d *describer) writeReceipt(output io.Writer, view *message.ReceiptView, wa
 		rows = appendRows(rows, "Open order", view.OrderID.String())
 	}
 	if view.HasState() {
-		kind := d.manifest.GetDisplayKind(state)
+		kind := d.manifest.GetBalanceKind(view)
 		rows = appendRows(rows, "Kind", kind)
 		rows = appendRows(rows, "Quantity", d.manifest.FormatQuantity(kind, state.Backing.Total()))
 		rows = appendRows(rows, "Backing", d.describeBacking(kind, state.Backing)...)
@@ -150,7 +150,7 @@ func (d *describer) writeReceipt(output io.Writer, view *message.ReceiptView, wa
 func (d *describer) writeReceiptTable(output io.Writer, views []*message.ReceiptView) {
 	rows, terms := make([][]string, len(views)), make([]*receipt.Terms, len(views))
 	for index, view := range views {
-		state, kind := &view.State, d.manifest.GetDisplayKind(&view.State)
+		state, kind := &view.State, d.manifest.GetBalanceKind(view)
 		terms[index] = state.Terms
 		rows[index] = []string{
 			state.ID.String(), kind, d.manifest.FormatQuantity(kind, state.Backing.Total()), d.describeOwner(state.Owner),

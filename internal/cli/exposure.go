@@ -130,10 +130,7 @@ func writeExposureCSV(output io.Writer, manifest *proof.Manifest, receipts []inc
 	return writeChunks(output, receipts, "", func(text *bytes.Buffer, chunk []incident.ExposedReceipt) error {
 		rows := make([][]string, len(chunk))
 		for index, exposed := range chunk {
-			milligrams, amount := strconv.FormatUint(exposed.Quantity, 10), ""
-			if info := manifest.GetKind(exposed.Kind); info != nil {
-				amount = info.FormatAmount(milligrams)
-			}
+			milligrams := strconv.FormatUint(exposed.Quantity, 10)
 			if !manifest.IsMetal(exposed.Kind) { // A sum of that column must not add cash to metal.
 				milligrams = ""
 			}
@@ -142,7 +139,7 @@ func writeExposureCSV(output io.Writer, manifest *proof.Manifest, receipts []inc
 				display.EscapeCell(exposed.Owner.String()), strconv.Itoa(int(exposed.Controller)), display.EscapeCell(manifest.Ledgers[exposed.Controller].Operator), exposed.Status,
 				exposed.OwnerAddress.String(),
 			}
-			rows[index] = append(append(rows[index], listTermsCells(&exposed)...), amount)
+			rows[index] = append(append(rows[index], listTermsCells(&exposed)...), exposed.Amount)
 		}
 		return csv.NewWriter(text).WriteAll(rows)
 	})

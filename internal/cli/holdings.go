@@ -54,7 +54,7 @@ func newHoldingsCommand(env *environment) *cobra.Command {
 		// The reader of the output may be slow, so each part has its own timeout.
 		if ctx := command.Root().Context(); env.jsonOutput {
 			convert := func(views []*message.ReceiptView) []display.Receipt {
-				return display.NewReceipts(s.client.Manifest(), views)
+				return display.NewHoldings(s.client.Manifest(), views)
 			}
 			err = writeReceiptsJSON(output, parts.readParts(ctx), convert, func() map[string]any { return parts.completeFields(fields) })
 		} else {

@@ -92,7 +92,7 @@ func (c *importCommand) importFile(ctx context.Context, path string) error {
 	if file.RoundedCount > 0 {
 		c.printProgress("Quantities rounded down by less than 1 mg each: %d", file.RoundedCount)
 	}
-	totals := importer.ComputeTotals(file.Warrants)
+	totals := importer.ComputeTotals(c.options.Manifest, file.Warrants)
 	if c.dryRun {
 		return c.printWarrants(file.Warrants, totals)
 	}
@@ -213,11 +213,12 @@ func (c *importCommand) printWarrants(warrants []message.Warrant, totals []impor
 		message.WarrantDetails
 		Kind     string            `json:"kind"`
 		Quantity uint64            `json:"quantity,string"`
+		Amount   string            `json:"amount,omitempty"`
 		Owner    receipt.PublicKey `json:"owner"`
 	}
 	rows := make([]warrantRow, len(warrants))
 	for index, warrant := range warrants {
-		rows[index] = warrantRow{warrant.Details(), warrant.Kind, warrant.Quantity, warrant.Owner}
+		rows[index] = warrantRow{warrant.Details(), warrant.Kind, warrant.Quantity, c.options.Manifest.GetAmount(warrant.Kind, warrant.Quantity), warrant.Owner}
 	}
 	return c.printResult(map[string]any{"warrants": rows, "totals": totals}, func(output io.Writer) {
 		var cells [][]string

@@ -179,6 +179,7 @@ type reclaimedHolding struct {
 	Kind         string            `json:"kind"`
 	ReceiptCount int               `json:"receipt_count"`
 	Quantity     string            `json:"quantity"`
+	Amount       string            `json:"amount,omitempty"`
 }
 
 func (env *environment) printRetirement(manifest *proof.Manifest, report *retirement.Report, isDryRun bool) error {
@@ -191,7 +192,9 @@ func (env *environment) printRetirement(manifest *proof.Manifest, report *retire
 	for _, held := range report.Holdings {
 		kind := manifest.GetDisplayKind(&receipt.State{Kind: held.Kind, Backing: receipt.Backing{{Issuer: held.Issuer}}})
 		address, quantity := held.Owner.Address(), manifest.FormatSum(kind, held.Quantity)
-		result.Holdings = append(result.Holdings, reclaimedHolding{held.Owner, address, held.Issuer, kind, held.ReceiptCount, held.Quantity.String()})
+		result.Holdings = append(result.Holdings, reclaimedHolding{
+			held.Owner, address, held.Issuer, kind, held.ReceiptCount, held.Quantity.String(), manifest.FormatAmount(kind, held.Quantity.String()),
+		})
 		rows = append(rows, []string{address.String(), manifest.DescribeLedger(held.Issuer), kind, strconv.Itoa(held.ReceiptCount), quantity})
 	}
 	for _, entries := range report.Unlocated {

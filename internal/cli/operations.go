@@ -4,16 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
-	"github.com/tevora-clearing/tessera/internal/common/timing"
-	"github.com/tevora-clearing/tessera/message"
 )
 
 func init() {
@@ -157,25 +153,26 @@ func requireIDsOrKind(kind *string, minCount int) cobra.PositionalArgs {
 	}
 }
 
-// submitTransfer selects again if another process has spent a selected receipt first. That refusal is final, so at most one order is saved.
+// submitTransfer selects again if another process has spent a selected receipt first.
 func (s *session) submitTransfer(ctx context.Context, transfer *wallet.Transfer) error {
-	const maxAttemptCount, maxRetryDelay = 64, 100 * time.Millisecond
-	for attempt := 1; ; attempt++ {
+	var previous *client.Request
+	outcome, err := s.client.RepeatSelection(ctx, func() (*client.Request, client.Outcome, error) {
+		if previous != nil {
+			s.env.printProgress("Order %v was refused, because another order has spent a selected receipt. Selecting again.", previous.ID)
+		}
 		request, err := transfer.BuildRequest(ctx, s.wallet)
 		if err != nil {
-			return err
+			return nil, client.Outcome{}, err
 		}
-		s.env.warnOfIgnoredFastFlag(transfer.Fast && attempt == 1, request)
+		s.env.warnOfIgnoredFastFlag(transfer.Fast && previous == nil, request)
+		previous = request
 		outcome, err := s.settleRequest(ctx, request)
-		if err != nil {
-			return err
-		}
-		isConflict := outcome.Status == client.Refused && (outcome.Reason == message.ReasonInputNotActive || outcome.Reason == message.ReasonInputMismatch)
-		if !isConflict || transfer.Kind == "" || attempt == maxAttemptCount || !timing.Sleep(ctx, rand.N(maxRetryDelay)) {
-			return s.printOutcome(ctx, outcome)
-		}
-		s.env.printProgress("Order %v was refused, because another order has spent a selected receipt. Selecting again.", request.ID)
+		return request, outcome, err
+	})
+	if err != nil {
+		return err
 	}
+	return s.printOutcome(ctx, outcome)
 }
 
 func newMergeCommand(env *environment) *cobra.Command {

@@ -33,7 +33,7 @@ func newShowCommand(env *environment) *cobra.Command {
 		return env.printResult(result, func(output io.Writer) {
 			s.writeSearchNotices(output, &found[0])
 			s.newDescriber().writeReceipt(output, view, result.Warrant)
-			s.writeShares(output, result.Shares)
+			s.writeShares(output, found[0].Shares)
 		})
 	})
 }

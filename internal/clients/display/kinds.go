@@ -13,14 +13,6 @@ func ListKinds(manifest *proof.Manifest) []proof.KindInfo {
 	return append([]proof.KindInfo{}, manifest.Kinds...)
 }
 
-// formatAmount returns the decimal digits of a quantity as a number in the unit of kind, or "" unless kind is registered.
-func formatAmount(manifest *proof.Manifest, kind, digits string) string {
-	if info := manifest.GetKind(kind); info != nil {
-		return info.FormatAmount(digits)
-	}
-	return ""
-}
-
 // setDisplayKinds returns a copy of states in which each has the result of GetDisplayKind.
 func setDisplayKinds(manifest *proof.Manifest, states []receipt.State) []receipt.State {
 	states = slices.Clone(states)
@@ -34,8 +26,9 @@ func setDisplayKinds(manifest *proof.Manifest, states []receipt.State) []receipt
 type NetChange struct {
 	Owner receipt.Address `json:"owner_address"`
 	Kind  string          `json:"kind"`
-	// Quantity is decimal, and negative for what the owner gives. Text has it in the kind's unit.
+	// Quantity is decimal, and negative for what the owner gives. Amount and Text have it in the kind's unit.
 	Quantity string `json:"quantity"`
+	Amount   string `json:"amount,omitempty"`
 	Text     string `json:"text"`
 }
 
@@ -60,7 +53,7 @@ func listNetChanges(manifest *proof.Manifest, inputs, outputs []receipt.State) [
 	changes := []NetChange{}
 	for _, key := range holdings {
 		if sum := sums[key]; sum.Sign() != 0 {
-			changes = append(changes, NetChange{key.owner.Address(), key.kind, sum.String(), manifest.FormatSum(key.kind, sum)})
+			changes = append(changes, NetChange{key.owner.Address(), key.kind, sum.String(), manifest.FormatAmount(key.kind, sum.String()), manifest.FormatSum(key.kind, sum)})
 		}
 	}
 	return changes

@@ -44,6 +44,9 @@ type OrderItem struct {
 	Outputs []receipt.State `json:"outputs"`
 	// Change is set for a transfer that changes terms: lock, transfer-and-lock, unlock, holder-transfer, freeze, unfreeze or reassign.
 	Change string `json:"change,omitempty"`
+
+	// manifest has the units of the states. It may be nil.
+	manifest *proof.Manifest
 }
 
 func describeChange(item *receipt.Item, destination label.LedgerID) string {
@@ -80,7 +83,7 @@ func NewOrder(manifest *proof.Manifest, request *client.Request) (Order, error) 
 		return Order{
 			OrderID: request.ID, Reference: request.Reference, Destination: request.Ledger, Deadline: request.Deadline.Time(),
 			Mode: receipt.ModeConfirmed.String(), Issuers: issuers, MissingSigners: request.ListMissingSigners(), ControllerUnverified: request.IsSearchUnverified,
-			Items: []OrderItem{{Type: ItemTypeRedeem, Inputs: inputs, Outputs: []receipt.State{}}}, Approvals: approvals,
+			Items: []OrderItem{{Type: ItemTypeRedeem, Inputs: inputs, Outputs: []receipt.State{}, manifest: manifest}}, Approvals: approvals,
 			NetChanges: listNetChanges(manifest, inputs, nil), UnknownKinds: unknownKinds,
 		}, nil
 	}
@@ -99,6 +102,7 @@ func NewOrder(manifest *proof.Manifest, request *client.Request) (Order, error) 
 	for _, item := range request.Order.Items {
 		order.Items = append(order.Items, OrderItem{
 			Type: item.Type.String(), Inputs: inputs[:len(item.Inputs)], Outputs: outputs[:item.OutputCount()], Change: describeChange(&item, header.Destination),
+			manifest: manifest,
 		})
 		inputs, outputs = inputs[len(item.Inputs):], outputs[item.OutputCount():]
 	}

@@ -27,20 +27,21 @@ func NewSigners(manifest *proof.Manifest, request *client.Request) (signers []Si
 	return signers
 }
 
-// orderState is a state as it is signed, and its owner and terms in the form that a Receipt has.
+// orderState is a state as it is signed, and its owner, amount and terms in the form that a Receipt has.
 type orderState struct {
 	receipt.State
 	OwnerAddress receipt.Address `json:"owner_address"`
+	Amount       string          `json:"amount,omitempty"`
 	readableTerms
 }
 
 // readableTerms has another name than the field State.Terms.
 type readableTerms = termsform.Terms
 
-func newOrderStates(states []receipt.State) []orderState {
+func newOrderStates(manifest *proof.Manifest, states []receipt.State) []orderState {
 	converted := make([]orderState, len(states))
 	for index, state := range states {
-		converted[index] = orderState{state, state.Owner.Address(), termsform.NewTerms(state.Terms)}
+		converted[index] = orderState{state, state.Owner.Address(), manifest.GetAmount(state.Kind, state.Backing.Total()), termsform.NewTerms(state.Terms)}
 	}
 	return converted
 }
@@ -52,5 +53,5 @@ func (i OrderItem) MarshalJSON() ([]byte, error) {
 		fields
 		Inputs  []orderState `json:"inputs"`
 		Outputs []orderState `json:"outputs"`
-	}{fields(i), newOrderStates(i.Inputs), newOrderStates(i.Outputs)})
+	}{fields(i), newOrderStates(i.manifest, i.Inputs), newOrderStates(i.manifest, i.Outputs)})
 }

@@ -3,8 +3,6 @@
 package display
 
 import (
-	"strconv"
-
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
 	"github.com/tevora-clearing/tessera/internal/clients/termsform"
@@ -43,7 +41,7 @@ type Receipt struct {
 	// ReclaimedAs holds the receipts by which the issuers replaced this one after a retirement.
 	ReclaimedAs []receipt.ID `json:"reclaimed_as,omitempty"`
 	// Shares says which issuers' metal a retirement has replaced, and which it has not.
-	Shares []client.RetiredShare `json:"shares,omitempty"`
+	Shares []RetiredShare `json:"shares,omitempty"`
 	// ReclaimsUnknownAt holds the ledgers that may have pruned the record of such a replacement.
 	ReclaimsUnknownAt []int `json:"reclaims_unknown_at,omitempty"`
 	// RetiredLedgers holds those at which the search ended, without a live record or a replacement.
@@ -58,6 +56,12 @@ type Receipt struct {
 	SlotKey receipt.ID `json:"slot_key,omitzero"`
 	// Variant is the result of listing.ComputeVariant, which is 0 unless the state is known.
 	Variant receipt.Variant `json:"variant,omitzero"`
+}
+
+// RetiredShare is the JSON form of a client.RetiredShare.
+type RetiredShare struct {
+	client.RetiredShare
+	Amount string `json:"amount,omitempty"`
 }
 
 // Label is the JSON form of a label.
@@ -88,9 +92,7 @@ func newReceiptWithAddress(manifest *proof.Manifest, view *message.ReceiptView, 
 		Label:     Label{Ledgers: listLedgers(view.Label.Ledgers()), Edges: view.Label.Edges(), Removed: listLedgers(view.Label.Removed)},
 		TaintedBy: listLedgers(view.TaintedBy), DisputedBy: listLedgers(view.Label.DisputedBy), TaintUnverified: view.IsTaintUnverified,
 	}
-	if manifest.GetKind(result.Kind) != nil {
-		result.Amount = formatAmount(manifest, result.Kind, strconv.FormatUint(result.Quantity, 10))
-	}
+	result.Amount = manifest.GetAmount(result.Kind, result.Quantity)
 	if view.HasState() {
 		result.Backing, result.Variant = state.Backing, listing.ComputeVariant(state)
 	}
@@ -113,9 +115,13 @@ func newReceiptWithAddress(manifest *proof.Manifest, view *message.ReceiptView, 
 // NewFoundReceipt returns the JSON form of the result of a search.
 func NewFoundReceipt(manifest *proof.Manifest, found *client.Receipt) Receipt {
 	result := NewReceipt(manifest, &found.ReceiptView)
+	result.Kind = manifest.GetBalanceKind(&found.ReceiptView)
 	result.ControllerUnverified, result.UnavailableLedgers = found.IsControllerUnverified, listLedgers(found.Unavailable)
 	result.ReclaimedAs, result.RetiredLedgers = found.ReclaimedAs, listLedgers(found.Retired)
-	result.Shares, result.ReclaimsUnknownAt = found.Shares, listLedgers(found.ReclaimsUnknownAt)
+	result.ReclaimsUnknownAt = listLedgers(found.ReclaimsUnknownAt)
+	for _, share := range found.Shares {
+		result.Shares = append(result.Shares, RetiredShare{share, manifest.GetAmount(share.Kind, share.Quantity)})
+	}
 	return result
 }
 
@@ -129,6 +135,15 @@ func NewReceipts(manifest *proof.Manifest, views []*message.ReceiptView) []Recei
 			ownerAddress = new(view.State.Owner.Address().String())
 		}
 		receipts[index] = newReceiptWithAddress(manifest, view, ownerAddress)
+	}
+	return receipts
+}
+
+// NewHoldings is NewReceipts for a list that has totals, so each has the kind under which it is summed.
+func NewHoldings(manifest *proof.Manifest, views []*message.ReceiptView) []Receipt {
+	receipts := NewReceipts(manifest, views)
+	for index, view := range views {
+		receipts[index].Kind = manifest.GetBalanceKind(view)
 	}
 	return receipts
 }

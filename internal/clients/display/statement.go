@@ -1,7 +1,6 @@
 package display
 
 import (
-	"strconv"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
@@ -64,6 +63,8 @@ type StatementTotal struct {
 	Amount         string `json:"amount,omitempty"`
 	LockedQuantity string `json:"locked_quantity"`
 	FrozenQuantity string `json:"frozen_quantity"`
+	LockedAmount   string `json:"locked_amount,omitempty"`
+	FrozenAmount   string `json:"frozen_amount,omitempty"`
 }
 
 // NewHoldingsStatement returns the JSON form of a statement of ledgers.
@@ -85,7 +86,7 @@ func NewHoldingsStatement(manifest *proof.Manifest, statement client.HoldingsSta
 		sums.AddReceipts(manifest, views)
 	}
 	for _, total := range sums.ListTotals(manifest) {
-		result.Totals = append(result.Totals, StatementTotal{total.Kind, total.ReceiptCount, total.Quantity, total.Amount, total.LockedQuantity, total.FrozenQuantity})
+		result.Totals = append(result.Totals, StatementTotal{total.Kind, total.ReceiptCount, total.Quantity, total.Amount, total.LockedQuantity, total.FrozenQuantity, total.LockedAmount, total.FrozenAmount})
 	}
 	return result
 }
@@ -96,7 +97,7 @@ func newStatementReceipt(manifest *proof.Manifest, holding *api.Holding) Stateme
 		ID: state.ID, Version: state.Version, Kind: manifest.GetDisplayKind(state), Quantity: state.Backing.Total(), Backing: state.Backing, Owner: state.Owner,
 		Controller: state.Controller, Status: message.StatusActive.String(), Terms: termsform.NewTerms(state.Terms),
 	}
-	result.Amount = formatAmount(manifest, result.Kind, strconv.FormatUint(result.Quantity, 10))
+	result.Amount = manifest.GetAmount(result.Kind, result.Quantity)
 	if holding.IsOutgoing() {
 		result.Status = message.StatusOutgoing.String()
 	}
@@ -113,8 +114,10 @@ type StockRow struct {
 	Quantity string         `json:"quantity"`
 	Locked   string         `json:"locked"`
 	Frozen   string         `json:"frozen"`
-	// Amount is Quantity in the unit of a registered kind.
-	Amount string `json:"amount,omitempty"`
+	// The amounts are those quantities in the unit of a registered kind.
+	Amount       string `json:"amount,omitempty"`
+	LockedAmount string `json:"locked_amount,omitempty"`
+	FrozenAmount string `json:"frozen_amount,omitempty"`
 }
 
 // Stock is the JSON form of a client.StockStatement.
@@ -128,7 +131,10 @@ func NewStock(manifest *proof.Manifest, statement client.StockStatement) Stock {
 	result := Stock{newStatementScope(statement.StatementScope), make([]StockRow, len(statement.Rows))}
 	for index, row := range statement.Rows {
 		kind, quantity := manifest.GetDisplayKind(&receipt.State{Kind: row.Kind, Backing: receipt.Backing{{Issuer: row.Issuer}}}), row.Quantity.String()
-		result.Rows[index] = StockRow{row.Issuer, kind, quantity, row.Locked.String(), row.Frozen.String(), formatAmount(manifest, kind, quantity)}
+		locked, frozen := row.Locked.String(), row.Frozen.String()
+		result.Rows[index] = StockRow{
+			row.Issuer, kind, quantity, locked, frozen, manifest.FormatAmount(kind, quantity), manifest.FormatAmount(kind, locked), manifest.FormatAmount(kind, frozen),
+		}
 	}
 	return result
 }

@@ -15,14 +15,17 @@ type KindTotal struct {
 	Kind         string `json:"kind"`
 	ReceiptCount int    `json:"receipt_count"`
 	Quantity     string `json:"quantity"`
-	// Amount is Quantity in the unit of a registered kind.
-	Amount string `json:"amount,omitempty"`
 	// The suspect part is tainted or disputed.
 	SuspectCount    int    `json:"suspect_count"`
 	SuspectQuantity string `json:"suspect_quantity"`
 	// A receipt can be both locked and frozen. An expired lock counts until an order clears it.
 	LockedQuantity string `json:"locked_quantity"`
 	FrozenQuantity string `json:"frozen_quantity"`
+	// The amounts are those quantities in the unit of a registered kind.
+	Amount        string `json:"amount,omitempty"`
+	SuspectAmount string `json:"suspect_amount,omitempty"`
+	LockedAmount  string `json:"locked_amount,omitempty"`
+	FrozenAmount  string `json:"frozen_amount,omitempty"`
 }
 
 // IsSuspect reports whether view is tainted or disputed.
@@ -42,7 +45,7 @@ type kindSum struct {
 func (s KindSums) AddReceipts(manifest *proof.Manifest, views []*message.ReceiptView) {
 	var quantity big.Int
 	for _, view := range views {
-		kind := manifest.GetDisplayKind(&view.State)
+		kind := manifest.GetBalanceKind(view)
 		sum := s[kind]
 		if sum == nil {
 			sum = new(kindSum)
@@ -68,9 +71,10 @@ func (s KindSums) ListTotals(manifest *proof.Manifest) []KindTotal {
 	totals := []KindTotal{}
 	for _, kind := range slices.Sorted(maps.Keys(s)) {
 		sum := s[kind]
+		all, suspect, locked, frozen := sum.all.String(), sum.suspect.String(), sum.locked.String(), sum.frozen.String()
 		totals = append(totals, KindTotal{
-			kind, sum.receiptCount, sum.all.String(), formatAmount(manifest, kind, sum.all.String()),
-			sum.suspectCount, sum.suspect.String(), sum.locked.String(), sum.frozen.String(),
+			kind, sum.receiptCount, all, sum.suspectCount, suspect, locked, frozen,
+			manifest.FormatAmount(kind, all), manifest.FormatAmount(kind, suspect), manifest.FormatAmount(kind, locked), manifest.FormatAmount(kind, frozen),
 		})
 	}
 	return totals

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/tradefile"
+	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -16,7 +17,9 @@ import (
 func (b *batchCall) newKeyedOperation(job batchJob) (*keyedOperation, error) {
 	fingerprint, err := hashOperation("/v1/"+job.trade.Op, job.trade.Operation)
 	checkInputs := func(stored *client.Request) error { return b.checkProducedInputs(job, stored) }
-	return &keyedOperation{header: job.trade.ID, isFromFile: true, fingerprint: fingerprint, limits: &b.limits, checkInputs: checkInputs}, err
+	return &keyedOperation{
+		header: job.trade.ID, isFromFile: true, fingerprint: fingerprint, limits: &b.limits, selectsInputs: wallet.SelectsInputs(job.trade.Operation), checkInputs: checkInputs,
+	}, err
 }
 
 // checkProducedInputs is needed because a fingerprint covers the name T#N, which can mean another receipt in another file.
@@ -52,10 +55,13 @@ func (b *batchCall) findStoredOutputs(ctx context.Context, trade *tradefile.Trad
 	}
 	operation.checkInputs = nil // No trade has its outputs yet.
 	bound, err := b.gateway.settler.findBinding(ctx, operation)
+	if bound != nil && operation.selectsInputs {
+		bound, err = b.gateway.settler.findLastSuccessor(ctx, bound)
+	}
 	switch {
 	case errors.Is(err, errKeyReused) || errors.Is(err, client.ErrPermissionDenied):
 		return nil, nil // The trade's own result reports it.
-	case bound == nil:
+	case bound == nil || err != nil:
 		return nil, err
 	}
 	request := bound.request

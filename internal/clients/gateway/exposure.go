@@ -10,8 +10,8 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-func sumExposure(receipts []incident.ExposedReceipt) map[string]any {
-	byKind, byOwner := incident.SumExposure(receipts)
+func (g *gateway) sumExposure(receipts []incident.ExposedReceipt) map[string]any {
+	byKind, byOwner := incident.SumExposure(g.client.Manifest(), receipts)
 	return map[string]any{"receipt_count": len(receipts), "totals_by_kind": byKind, "totals_by_owner": byOwner}
 }
 
@@ -26,7 +26,7 @@ func (g *gateway) getExposure(request *http.Request) (any, error) {
 	}
 	pager := receiptPager[incident.ExposedReceipt]{
 		listRequest: list, gateway: g,
-		sumItems: sumExposure,
+		sumItems: g.sumExposure,
 		getID:    func(exposed incident.ExposedReceipt) receipt.ID { return exposed.ID },
 		locate: func(exposed incident.ExposedReceipt) copyLocation {
 			return copyLocation{exposed.Controller, exposed.Variant}

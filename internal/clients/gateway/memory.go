@@ -70,6 +70,10 @@ func (r *memoryReservation) reserveBytes(count int64) error {
 	return nil
 }
 
+func (r *memoryReservation) reserveListedReceipts(receiptCount int) error {
+	return r.reserveBytes(int64(receiptCount) * listedReceiptBytes)
+}
+
 func (r *memoryReservation) releaseBytes() {
 	r.limit.releaseAmount(r.tokenName, r.reservedBytes.Swap(0))
 }

@@ -55,6 +55,8 @@ func TestWithLedger(t *testing.T) {
 		"IDs without leading zeros": testIDsWithoutLeadingZeros, "limited history": testLimitedHistory, "revocation": testRevocationOfOpenRequests,
 		"cancelled trade": testCancelledTrade, "cancellation needs a signer's token": testCancellationNeedsSignersToken,
 		"order of an earlier release": testOrderOfEarlierRelease, "fast proof file": testFastProofFile,
+		"lost selection": testLostSelection, "reported refusal of a selection": testReportedRefusalOfSelection,
+		"false refusal of a selection": testFalseRefusalOfSelection, "memory of a selection": testMemoryOfSelection,
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)

@@ -588,7 +588,7 @@ components:
     Ledgers: {type: array, items: {$ref: "#/components/schemas/Ledger"}}
     LedgerName: {type: [integer, string], description: A ledger number or operator name.}
     Quantity: {type: string, pattern: "^-?[0-9]+$", description: "Milligrams, or the smallest unit of a registered kind."}
-    Amount: {type: string, pattern: "^[0-9]+([.][0-9]+)?$", description: "The quantity of a registered kind in its unit, such as 1000.00. Metal has none."}
+    Amount: {type: string, pattern: "^-?[0-9]+([.][0-9]+)?$", description: "The quantity of a registered kind in its unit, such as 1000.00. Metal has none."}
     QuantityText: {type: string, description: "A number and a unit of mass, or an amount of a registered kind. It is never rounded.", examples: [25t, 12.5 kg, "1000.00"]}
     Duration: {type: string, examples: [500ms, 30s, 5m]}
     Time: {type: string, format: date-time}
@@ -1004,8 +1004,11 @@ components:
         quantity: {$ref: "#/components/schemas/Quantity"}
         suspect_count: {type: integer}
         suspect_quantity: {$ref: "#/components/schemas/Quantity"}
+        suspect_amount: {$ref: "#/components/schemas/Amount"}
         locked_quantity: {$ref: "#/components/schemas/Quantity"}
+        locked_amount: {$ref: "#/components/schemas/Amount"}
         frozen_quantity: {$ref: "#/components/schemas/Quantity"}
+        frozen_amount: {$ref: "#/components/schemas/Amount"}
     Inexact:
       type: boolean
       description: The pages so far can show both the inputs and the outputs of a merge or split, or neither. Once set, it is set up to the last page.
@@ -1042,6 +1045,7 @@ components:
           kind: {type: string, description: Absent for metal.}
           issuer: {$ref: "#/components/schemas/Ledger"}
           quantity: {$ref: "#/components/schemas/Quantity"}
+          amount: {$ref: "#/components/schemas/Amount"}
           status: {enum: [replaced, issuer_retired, not_replaced, unknown]}
           replacement: {$ref: "#/components/schemas/ReceiptID"}
     WarrantMatches:
@@ -1124,6 +1128,7 @@ components:
         id: {$ref: "#/components/schemas/ReceiptID"}
         version: {type: integer}
         kind: {type: string}
+        amount: {$ref: "#/components/schemas/Amount"}
         backing: {type: array, items: {$ref: "#/components/schemas/Share"}}
         owner: {$ref: "#/components/schemas/PublicKey"}
         controller: {$ref: "#/components/schemas/Ledger"}
@@ -1152,6 +1157,7 @@ components:
               owner_address: {type: string}
               kind: {type: string}
               quantity: {$ref: "#/components/schemas/Quantity"}
+              amount: {$ref: "#/components/schemas/Amount"}
               text: {type: string, description: The quantity in the kind's unit.}
         unknown_kinds: {type: array, description: Kinds that look like codes but are not registered., items: {type: string}}
         order_id: {$ref: "#/components/schemas/OrderID"}
@@ -1310,6 +1316,7 @@ components:
         owner: {$ref: "#/components/schemas/PublicKey"}
         receipt_count: {type: integer}
         quantity: {$ref: "#/components/schemas/Quantity"}
+        amount: {$ref: "#/components/schemas/Amount"}
     ExposedReceipt:
       type: object
       allOf: [{$ref: "#/components/schemas/ReceiptTerms"}]
@@ -1319,6 +1326,7 @@ components:
         class: {$ref: "#/components/schemas/ExposureClass"}
         kind: {type: string}
         quantity: {$ref: "#/components/schemas/Quantity"}
+        amount: {$ref: "#/components/schemas/Amount"}
         owner: {$ref: "#/components/schemas/PublicKey"}
         owner_address: {$ref: "#/components/schemas/Address"}
         controller: {$ref: "#/components/schemas/Ledger"}
@@ -1349,8 +1357,13 @@ components:
         issuer: {$ref: "#/components/schemas/Ledger"}
         kind: {type: string}
         outstanding: {$ref: "#/components/schemas/Quantity"}
+        outstanding_amount: {$ref: "#/components/schemas/Amount"}
         held: {$ref: "#/components/schemas/Quantity"}
+        held_amount: {$ref: "#/components/schemas/Amount"}
         difference: {$ref: "#/components/schemas/Quantity"}
+        difference_amount: {$ref: "#/components/schemas/Amount"}
+        void: {$ref: "#/components/schemas/Quantity"}
+        void_amount: {$ref: "#/components/schemas/Amount"}
         receipts: {type: array, items: {type: object}, description: The receipts that may be behind a difference.}
     StatementScope:
       type: object
@@ -1392,7 +1405,9 @@ components:
               quantity: {$ref: "#/components/schemas/Quantity"}
               amount: {$ref: "#/components/schemas/Amount"}
               locked_quantity: {$ref: "#/components/schemas/Quantity"}
+              locked_amount: {$ref: "#/components/schemas/Amount"}
               frozen_quantity: {$ref: "#/components/schemas/Quantity"}
+              frozen_amount: {$ref: "#/components/schemas/Amount"}
         receipts: {type: array, items: {$ref: "#/components/schemas/StatementReceipt"}}
     StatementReceipt:
       type: object
@@ -1426,7 +1441,9 @@ components:
               quantity: {$ref: "#/components/schemas/Quantity", description: Issued less redeemed.}
               amount: {$ref: "#/components/schemas/Amount"}
               locked: {$ref: "#/components/schemas/Quantity"}
+              locked_amount: {$ref: "#/components/schemas/Amount"}
               frozen: {$ref: "#/components/schemas/Quantity"}
+              frozen_amount: {$ref: "#/components/schemas/Amount"}
     Reconciliation:
       type: object
       required: [balances, difference_count]

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"
+	"github.com/tevora-clearing/tessera/internal/clients/listing"
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -36,16 +37,27 @@ func (g *gateway) submitOperation(newOperation func() wallet.Operation) handler 
 			return nil, err
 		}
 		if keyed == nil {
-			signed, err := build()
-			if err != nil {
-				return nil, err
-			}
-			return g.submitSigned(ctx, signed)
+			return g.submitWithoutKey(ctx, build)
 		}
-		keyed.build = build
+		keyed.build, keyed.selectsInputs = build, wallet.SelectsInputs(operation)
 		outcome, _, err := g.settler.settleOnce(ctx, keyed)
 		return g.describeOutcome(ctx, &outcome), err
 	}
+}
+
+func (g *gateway) submitWithoutKey(ctx context.Context, build func() (*client.Request, error)) (any, error) {
+	outcome, err := g.client.RepeatSelection(ctx, func() (*client.Request, client.Outcome, error) {
+		signed, err := build()
+		if err != nil {
+			return nil, client.Outcome{}, err
+		}
+		outcome, err := g.settler.submitRequest(ctx, signed, false)
+		return signed, outcome, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return g.describeOutcome(ctx, &outcome), nil
 }
 
 // parseKeyedOperation returns nil for a request without an idempotency key. It sets no build function.
@@ -73,7 +85,13 @@ func (g *gateway) issueWarrant(request *http.Request) (any, error) {
 }
 
 func (c *call) buildRoutableRequest(ctx context.Context, operation wallet.Operation) (*client.Request, error) {
-	signed, err := operation.BuildRequest(ctx, c.wallet)
+	buildContext := ctx
+	if wallet.SelectsInputs(operation) {
+		memory := &memoryReservation{limit: c.memory.limit, tokenName: c.tokenName}
+		defer memory.releaseBytes()
+		buildContext = listing.WithReservation(ctx, memory.reserveListedReceipts)
+	}
+	signed, err := operation.BuildRequest(buildContext, c.wallet)
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +153,8 @@ func (g *gateway) createOrder(request *http.Request) (any, error) {
 	if err := decodeBody(request, &draft); err != nil {
 		return nil, err
 	}
-	return g.describeOrder(getWallet(request).BuildDraft(request.Context(), &draft))
+	ctx := listing.WithReservation(request.Context(), getCall(request).memory.reserveListedReceipts)
+	return g.describeOrder(getWallet(request).BuildDraft(ctx, &draft))
 }
 
 func (g *gateway) showOrder(request *http.Request) (any, error) {

@@ -63,7 +63,7 @@ func (g *gateway) listHoldings(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	fields["receipts"] = display.NewReceipts(g.client.Manifest(), views)
+	fields["receipts"] = display.NewHoldings(g.client.Manifest(), views)
 	g.addRetiredLedgers(fields)
 	return fields, nil
 }

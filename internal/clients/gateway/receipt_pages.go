@@ -125,7 +125,7 @@ func (p *receiptPager[T]) loadPart(cursor api.ListCursor, maxCount int, mayOmitL
 	ctx, cancel := context.WithCancelCause(p.Context())
 	defer cancel(nil)
 	part, err := p.readPart(listing.WithReservation(ctx, func(receiptCount int) error {
-		err := memory.reserveBytes(int64(receiptCount) * listedReceiptBytes)
+		err := memory.reserveListedReceipts(receiptCount)
 		if err != nil {
 			cancel(err)
 		}

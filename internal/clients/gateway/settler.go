@@ -43,6 +43,8 @@ type keyedOperation struct {
 	limits      *TokenLimits
 	// build is the only step that validates the operation: an error for a retry would hide that its order was sent.
 	build func() (*client.Request, error)
+	// selectsInputs is the result of wallet.SelectsInputs.
+	selectsInputs bool
 	// checkInputs, unless nil, tells apart operations with equal fingerprints. It returns errKeyReused for the request of another one.
 	checkInputs func(stored *client.Request) error
 }
@@ -64,7 +66,11 @@ func (s *settler) settleOnce(ctx context.Context, operation *keyedOperation) (ou
 	if err != nil {
 		return client.Outcome{}, false, cmp.Or(operation.limits.checkRevocation(), err)
 	}
-	outcome, err = s.settleBinding(ctx, bound, operation.limits)
+	if operation.selectsInputs {
+		outcome, err = s.settleSelection(ctx, operation, bound)
+	} else {
+		outcome, err = s.settleBinding(ctx, bound, operation.limits)
+	}
 	return outcome, bound.isReplayed, err
 }
 

@@ -98,7 +98,7 @@ func TestUnusualValidFilesAreAccepted(t *testing.T) {
 func TestTotalsAreExactPerKind(t *testing.T) {
 	large := message.Warrant{Kind: "tin/A", Quantity: math.MaxUint64}
 	var actual []string
-	for _, total := range ComputeTotals([]message.Warrant{large, {Kind: "gold/LGD", Quantity: 1500}, large}) {
+	for _, total := range ComputeTotals(nil, []message.Warrant{large, {Kind: "gold/LGD", Quantity: 1500}, large}) {
 		actual = append(actual, fmt.Sprintf("%s %d %s", total.Kind, total.WarrantCount, new(proof.Manifest).FormatSum(total.Kind, total.Quantity.BigInt())))
 	}
 	if expected := "gold/LGD 1 1.5 g; tin/A 2 36893488147.41910323 t"; strings.Join(actual, "; ") != expected {

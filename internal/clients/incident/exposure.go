@@ -14,6 +14,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/termsform"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -52,6 +53,7 @@ type ExposedReceipt struct {
 	Class        Class             `json:"class"`
 	Kind         string            `json:"kind"`
 	Quantity     uint64            `json:"quantity,string"`
+	Amount       string            `json:"amount,omitempty"`
 	Owner        receipt.PublicKey `json:"owner"`
 	OwnerAddress receipt.Address   `json:"owner_address"`
 	Controller   label.LedgerID    `json:"controller"`
@@ -78,6 +80,7 @@ type Total struct {
 	Owner        *receipt.PublicKey `json:"owner,omitempty"`
 	ReceiptCount int                `json:"receipt_count"`
 	Quantity     *Quantity          `json:"quantity"`
+	Amount       string             `json:"amount,omitempty"`
 }
 
 // Exposure lists the live receipts whose labels name Ledger.
@@ -103,7 +106,7 @@ func MeasureExposure(ctx context.Context, c *client.Client, ledger label.LedgerI
 		scanned = c.ListLedgers(ctx)
 	}
 	exposure, _, _ := MeasureExposurePart(ctx, c, ledger, scanned, api.ListCursor{}, 0)
-	exposure.TotalsByKind, exposure.TotalsByOwner = SumExposure(exposure.Receipts)
+	exposure.TotalsByKind, exposure.TotalsByOwner = SumExposure(c.Manifest(), exposure.Receipts)
 	return exposure
 }
 
@@ -121,7 +124,7 @@ func MeasureExposurePart(ctx context.Context, c *client.Client, ledger label.Led
 }
 
 // SumExposure returns the sorted totals of receipts.
-func SumExposure(receipts []ExposedReceipt) (byKind, byOwner []*Total) {
+func SumExposure(manifest *proof.Manifest, receipts []ExposedReceipt) (byKind, byOwner []*Total) {
 	kinds, owners := totalSet{}, totalSet{}
 	var quantity big.Int
 	for index := range receipts {
@@ -131,7 +134,7 @@ func SumExposure(receipts []ExposedReceipt) (byKind, byOwner []*Total) {
 	for _, total := range owners {
 		kinds.addReceipts(totalKey{class: total.Class, kind: total.Kind}, total.ReceiptCount, &total.Quantity.Int)
 	}
-	return kinds.listSorted(), owners.listSorted()
+	return kinds.listSorted(manifest), owners.listSorted(manifest)
 }
 
 // totalSet holds totals by their class, kind and owner.
@@ -158,13 +161,14 @@ func (s totalSet) addReceipts(key totalKey, receiptCount int, quantity *big.Int)
 	total.Quantity.Add(&total.Quantity.Int, quantity)
 }
 
-func (s totalSet) listSorted() []*Total {
+func (s totalSet) listSorted(manifest *proof.Manifest) []*Total {
 	keys := slices.SortedFunc(maps.Keys(s), func(a, b totalKey) int {
 		return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.kind, b.kind), bytes.Compare(a.owner[:], b.owner[:]))
 	})
 	sorted := make([]*Total, len(keys))
 	for index, key := range keys {
 		sorted[index] = s[key]
+		sorted[index].Amount = manifest.FormatAmount(key.kind, s[key].Quantity.String())
 	}
 	return sorted
 }

@@ -49,12 +49,13 @@ func (s *exposureSource) SelectReceipt(controller label.LedgerID, view *message.
 		return nil, false
 	}
 	state := &view.State
+	kind, quantity := s.manifest.GetBalanceKind(view), state.Backing.Total()
 	var warrant *message.WarrantDetails
 	if state.Terms.IsIndivisible() {
 		warrant = &message.WarrantDetails{Number: state.Terms.Warrant}
 	}
 	return &ExposedReceipt{
-		state.ID, state.Version, classifyReceipt(view, s.ledger), s.manifest.GetDisplayKind(state), state.Backing.Total(), state.Owner, state.Owner.Address(),
+		state.ID, state.Version, classifyReceipt(view, s.ledger), kind, quantity, s.manifest.GetAmount(kind, quantity), state.Owner, state.Owner.Address(),
 		controller, view.Status.String(), listing.ComputeSlotKey(view), listing.ComputeVariant(state), termsform.NewTerms(state.Terms), warrant,
 	}, true
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/clients/listing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -25,6 +26,7 @@ type Suspect struct {
 	Controller label.LedgerID `json:"controller"`
 	// Quantity is the issuer's share of the receipt.
 	Quantity uint64 `json:"quantity,string"`
+	Amount   string `json:"amount,omitempty"`
 	// Reason is "void", or "duplicate" if the ID is live twice, and else "unconfirmed" or "tainted".
 	Reason string `json:"reason"`
 }
@@ -40,8 +42,23 @@ type Balance struct {
 	// Void is the quantity of the copies that came through a retired ledger and will never be confirmed.
 	// They are not in Held if they explain the whole difference.
 	Void Quantity `json:"void"`
+	// The amounts are those quantities in the unit of a registered kind.
+	OutstandingAmount string `json:"outstanding_amount,omitempty"`
+	HeldAmount        string `json:"held_amount,omitempty"`
+	DifferenceAmount  string `json:"difference_amount,omitempty"`
+	VoidAmount        string `json:"void_amount,omitempty"`
 	// Suspects is set only if there is a difference or a void copy.
 	Suspects []Suspect `json:"receipts,omitempty"`
+}
+
+// setUnit sets the display kind and the amounts.
+func (b *Balance) setUnit(manifest *proof.Manifest) {
+	b.Kind = manifest.GetDisplayKind(&receipt.State{Kind: b.Kind, Backing: receipt.Backing{{Issuer: b.Issuer}}})
+	format := func(sum *Quantity) string { return manifest.FormatAmount(b.Kind, sum.String()) }
+	b.OutstandingAmount, b.HeldAmount, b.DifferenceAmount, b.VoidAmount = format(&b.Outstanding), format(&b.Held), format(&b.Difference), format(&b.Void)
+	for index := range b.Suspects {
+		b.Suspects[index].Amount = manifest.GetAmount(b.Kind, b.Suspects[index].Quantity)
+	}
 }
 
 // Reconciliation holds the balances at one consistent cut of the network.
@@ -84,7 +101,7 @@ func Reconcile(ctx context.Context, c *client.Client) (result Reconciliation, er
 		}
 	}
 	for _, balance := range result.Balances {
-		balance.Kind = c.Manifest().GetDisplayKind(&receipt.State{Kind: balance.Kind, Backing: receipt.Backing{{Issuer: balance.Issuer}}})
+		balance.setUnit(c.Manifest())
 	}
 	return result, err
 }

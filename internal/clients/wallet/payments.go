@@ -53,6 +53,17 @@ func (t *Transfer) ListPayments() (payments []Payment) {
 	return payments
 }
 
+// SelectsInputs reports whether the wallet selects inputs for operation.
+func SelectsInputs(operation Operation) bool {
+	switch typed := operation.(type) {
+	case *Transfer:
+		return typed.Kind != "" || typed.PayKind != ""
+	case *Merge:
+		return typed.Kind != ""
+	}
+	return false
+}
+
 // checkQuantityTerms rejects each combination of fields that t would ignore in part.
 func (t *Transfer) checkQuantityTerms(isMerge bool) error {
 	hasPayment := t.PayKind != "" || t.PayAmount != ""

@@ -3,6 +3,8 @@ package query
 import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
+	"github.com/tevora-clearing/tessera/internal/common/codec"
+	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -51,4 +53,25 @@ func (s *Service) handleRegistration(q request) (response, error) {
 		return response{}, newError(api.ErrorCode_INVALID, "state: %v", err)
 	}
 	return newJSONResponse(s.config.Ledger.IsRegistered(&value)), nil
+}
+
+func (s *Service) handleInputs(q request) (response, error) {
+	var id receipt.OrderID
+	reader, status := codec.NewReader(q.body), api.InputsResting
+	reader.ReadInto(id[:])
+	for count := 0; count < api.MaxQueriedInputs && reader.Len() > 0 && reader.Err() == nil; count++ {
+		var input receipt.State
+		reader.Advance(input.DecodeAt(reader.Position()))
+		if reader.Err() == nil && !s.config.Ledger.IsRegistered(&input) {
+			status = api.InputsSpent
+		}
+	}
+	if err := reader.Finish(); err != nil {
+		return response{}, newError(api.ErrorCode_INVALID, "order ID and states: %v", err)
+	}
+	height, isOpen := s.config.Ledger.FindRegistration(id)
+	if _, decision := s.config.Ledger.FindDecision(id); height > 0 || isOpen || decision == state.DecisionSettled {
+		status = api.InputsTaken
+	}
+	return newJSONResponse(status), nil
 }

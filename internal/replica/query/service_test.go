@@ -76,7 +76,7 @@ func TestListingQueriesNeedARoleAtThisLedger(t *testing.T) {
 func TestUnknownKindAndMalformedBodyAreInvalid(t *testing.T) {
 	service, _ := newTestService(new(fakeReplica))
 	client := looptest.NewClient(session.Client{}, 1<<20)
-	for _, kind := range []string{"unknown", api.QueryKeys, api.QueryHoldings, api.QueryRequest, api.QueryRegistration} {
+	for _, kind := range []string{"unknown", api.QueryKeys, api.QueryHoldings, api.QueryRequest, api.QueryRegistration, api.QueryInputs} {
 		service.HandleQuery(client.Reply, kind, []byte("{"))
 		client.ExpectError(t, api.ErrorCode_INVALID)
 	}

@@ -58,6 +58,7 @@ var definitions = map[string]definition{
 	api.QueryHeight:           {roleAny, costState, (*Service).handleHeight},
 	api.QueryPolicy:           {roleAny, costState | costTables, (*Service).handlePolicy},
 	api.QueryRegistration:     {roleAny, costState | costTables, (*Service).handleRegistration},
+	api.QueryInputs:           {roleAny, costState | costTables, (*Service).handleInputs},
 	api.QueryRequest:          {roleAny, costState | costArchive, (*Service).handleRequest},
 	api.QueryPartialOrder:     {roleAny, costState | costArchive, (*Service).handlePartialOrder},
 	api.QueryExport:           {roleAny, costState | costArchive, (*Service).handleExport},

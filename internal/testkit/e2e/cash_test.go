@@ -37,6 +37,10 @@ func (p profile) requireError(exitCode int, expected string, arguments ...string
 	requireContains(p.t, p.requireExitCode(exitCode, arguments...).stderr, expected)
 }
 
+func (p profile) runCompactJSON(arguments ...string) string {
+	return strings.Join(strings.Fields(p.runCommand(append(arguments, "--json")...)), "")
+}
+
 func listPaymentArguments(from, to, kind, quantity string, flags ...string) []string {
 	return append([]string{"transfer", "--kind", kind, "--quantity", quantity, "--from-owner", from, "--to-owner", to, "--to-ledger", "2"}, flags...)
 }
@@ -51,12 +55,18 @@ func TestCash(t *testing.T) {
 	t.Run("units", func(t *testing.T) { testUnits(profile{t: t, directory: user.directory}, staleManifest) })
 	for name, run := range map[string]func(profile){
 		"issuers": testCashIssuers, "selection": testSelection, "concurrent selections": testConcurrentSelections,
-		"many receipts": testSelectionOfManyReceipts, "delivery against payment": testDeliveryAgainstPayment,
+		"many receipts": testSelectionOfManyReceipts, "few large receipts": testSelectionOfFewLargeReceipts,
+		"delivery against payment": testDeliveryAgainstPayment,
 	} {
 		t.Run(name, func(t *testing.T) { run(profile{t: t, directory: user.directory}) })
 	}
 	testCashTradeFile(user, post)
 	requireContains(t, user.runCommand("reconcile"), "0.00 USD")
+	for expected, arguments := range map[string][]string{
+		`"difference_amount":"0.00"`: {"reconcile"}, `"amount":"999.99"`: {"exposure", "0"}, `"locked_amount":"0.00"`: {"stock"},
+	} {
+		requireContains(t, user.runCompactJSON(arguments...), expected)
+	}
 }
 
 func testUnits(p profile, staleManifest []byte) {
@@ -141,6 +151,7 @@ func testSelectionOfManyReceipts(p profile) {
 		file += fmt.Sprintf("DEPOSIT-%d;USD;;1,50;;%s\n", index, payer)
 	}
 	requireNoError(p.t, os.WriteFile(path, []byte(file), 0o600))
+	requireContains(p.t, p.runCompactJSON("import", path, "--ledger", "0", "--dry-run"), `"amount":"4500.00"`)
 	requireContains(p.t, p.runCommand("import", path, "--ledger", "0"), "4500.00 USD")
 	p.requireError(1, "4500.00 USD is available", listPaymentArguments(payer, payee, "USD", "4500.01")...)
 	p.requireError(1, "the largest have 1536.00 USD", listPaymentArguments(payer, payee, "USD", "3000")...)
@@ -149,11 +160,33 @@ func testSelectionOfManyReceipts(p profile) {
 	p.requireTotals(payer, "USD: 1499.99 USD")
 }
 
+// Most parts of the list are read only for receipts that are larger than the small ones.
+func testSelectionOfFewLargeReceipts(p profile) {
+	payer, payee, path := p.newCashOwner(""), p.newCashOwner(""), p.joinPath("cents.csv")
+	var file strings.Builder
+	file.WriteString("warrant,commodity,grade,quantity,unit,owner\n")
+	for index := range 12000 {
+		amount := "0.01"
+		if index < 20 {
+			amount = "100.00"
+		}
+		fmt.Fprintf(&file, "CENT-%d,USD,,%s,,%s\n", index, amount, payer)
+	}
+	requireNoError(p.t, os.WriteFile(path, []byte(file.String()), 0o600))
+	p.runCommand("import", path, "--ledger", "0")
+	p.requireError(1, "the largest have 2010.04 USD", listPaymentArguments(payer, payee, "USD", "2010.05")...)
+	p.runCommand(listPaymentArguments(payer, payee, "USD", "2000.01")...)
+	p.requireTotals(payer, "USD: 119.79 USD")
+}
+
 func testDeliveryAgainstPayment(p profile) {
 	seller, buyer, path := p.newCashOwner(""), p.newCashOwner("200000.00", "0", "1"), p.joinPath("sale.json")
 	lot := p.issueCopper("2", seller, "--indivisible")
 	screen := p.runCommand("order", "create", "--transfer", lot+"="+buyer, "--pay", buyer+":"+seller+":USD:246250.00", "--to-ledger", "1", "--output", path)
 	requireContains(p.t, strings.Join(strings.Fields(screen), " "), buyer+" out USD 246250.00 USD")
+	for _, amount := range []string{"-246250.00", "153750.00"} {
+		requireContains(p.t, p.runCompactJSON("order", "show", path), `"amount":"`+amount+`"`)
+	}
 	p.runCommand("order", "sign", path, "--key", seller, "--yes")
 	p.requireExitCode(1, "order", "submit", path)
 	p.runCommand("order", "sign", path, "--key", buyer, "--yes")

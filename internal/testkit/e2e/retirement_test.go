@@ -173,9 +173,9 @@ func (p *retirementParties) retireDestroyedLedger(t *testing.T) {
 func (p *retirementParties) requireUnreplacedShare(t *testing.T, id string) {
 	found := runForResult[display.Receipt](p.buyer, "show", id)
 	requireDeepEqual(t, "count of replacements", len(found.ReclaimedAs), 1)
-	requireDeepEqual(t, "shares", found.Shares, []client.RetiredShare{
-		{Issuer: 0, Quantity: 25 * receipt.Tonne, Status: client.ShareReplaced, Replacement: found.ReclaimedAs[0]},
-		{Issuer: destroyedLedger, Quantity: 25 * receipt.Tonne, Status: client.ShareIssuerRetired},
+	requireDeepEqual(t, "shares", found.Shares, []display.RetiredShare{
+		{RetiredShare: client.RetiredShare{Issuer: 0, Quantity: 25 * receipt.Tonne, Status: client.ShareReplaced, Replacement: found.ReclaimedAs[0]}},
+		{RetiredShare: client.RetiredShare{Issuer: destroyedLedger, Quantity: 25 * receipt.Tonne, Status: client.ShareIssuerRetired}},
 	})
 	for _, command := range []string{"show", "history"} {
 		requireContains(t, p.buyer.runCommand(command, id), "NOT replaced: 25 t")

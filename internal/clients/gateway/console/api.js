@@ -3,6 +3,14 @@ const TOKEN_STORAGE_KEY = `tessera.token${new URL("..", import.meta.url).pathnam
 /** Outlasts the gateway's default timeout. */
 const DEFAULT_TIMEOUT_MS = 50_000;
 
+/** @type {(body: object) => Promise<void>} */
+let prepareResponse = async () => {};
+
+/** Makes each request wait for prepare before it returns its JSON body. @param {typeof prepareResponse} prepare */
+export function setResponsePreparation(prepare) {
+  prepareResponse = prepare;
+}
+
 /** An error response of the gateway, or the lack of a response. */
 export class ApiError extends Error {
   /** @param {{code: string, message: string, unavailable_ledgers?: number[]}} error */
@@ -68,7 +76,10 @@ async function sendRequest(segments, parameters, options) {
   const body = await fetch(url, { ...options, headers: { Authorization: `Bearer ${token}` } })
     .then(readBody)
     .catch((error) => ({ error: { code: "gateway_unavailable", message: error.message } }));
-  if (!body.error) return body;
+  if (!body.error) {
+    if (typeof body === "object" && segments[0] !== "network") await prepareResponse(body);
+    return body;
+  }
   if (body.error.code === "unauthorized" && token !== null && token === sessionStorage.getItem(TOKEN_STORAGE_KEY)) {
     dispatchEvent(new Event("tokenrejected"));
   }

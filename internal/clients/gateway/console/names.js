@@ -1,4 +1,4 @@
-import { fetchResource } from "./api.js";
+import { fetchResource, setResponsePreparation } from "./api.js";
 
 const MAX_NAMED_LEDGERS = 5;
 
@@ -15,16 +15,33 @@ export let accountsByAddress = new Map();
 /** The decimals of the registered kinds. @type {Map<string, number>} */
 let decimalsByKind = new Map();
 
-export async function loadNames() {
+/** The kinds that look like a code but are metal, which the first release could issue. @type {Set<string>} */
+const metalCodes = new Set();
+
+async function loadNetwork() {
   /** @type {{network: string, notice_period_seconds: number, ledgers: {operator: string}[], kinds: {kind: string, decimals: number}[]}} */
   const network = await fetchResource(["network"]);
+  decimalsByKind = new Map(network.kinds.map(({ kind, decimals }) => [kind, decimals]));
+  return network;
+}
+
+// A code that was registered after the page loaded must not be shown as a mass.
+setResponsePreparation(async (body) => {
+  const matches = JSON.stringify(body).matchAll(/"kind":"(?:invalid:|unverified:)?([A-Z][A-Z0-9]{2,11})"/g);
+  const codes = [...matches].map((match) => match[1] ?? "").filter((code) => !decimalsByKind.has(code) && !metalCodes.has(code));
+  if (codes.length === 0) return;
+  await loadNetwork();
+  for (const code of codes) metalCodes.add(code);
+});
+
+export async function loadNames() {
+  const network = await loadNetwork();
   /** @type {{keys: {name: string, address: string}[]}} */
   const { keys } = await fetchResource(["keys"], { limit: "10000" });
   /** @type {{accounts: Account[]}} */
   const { accounts } = await fetchResource(["accounts"], { limit: "10000" });
   networkId = network.network;
   noticePeriodMs = network.notice_period_seconds * 1000;
-  decimalsByKind = new Map(network.kinds.map(({ kind, decimals }) => [kind, decimals]));
   operatorNames = network.ledgers.map((ledger) => ledger.operator);
   keyNames = new Map([...accounts, ...keys].map((key) => [key.address, key.name]));
   accountsByAddress = new Map(accounts.map((account) => [account.address, account]));
@@ -65,19 +82,24 @@ export function formatReceiptCount(count) {
  * @param {string} quantity @param {string} [kind]
  */
 export function formatQuantity(quantity, kind = "") {
-  const decimals = decimalsByKind.get(kind);
+  const decimals = getDecimals(kind);
   if (decimals === undefined) {
-    // A code that was registered after the page loaded must not be shown as a mass.
-    return /^(invalid:)?[A-Z][A-Z0-9]{2,11}$/.test(kind) ? `${formatNumber(BigInt(quantity))} units` : formatMass(quantity);
+    return decimalsByKind.has(kind.replace(/^invalid:/, "")) ? `${formatNumber(BigInt(quantity))} units` : formatMass(quantity);
   }
   const digits = quantity.padStart(decimals + 1, "0");
   const pointIndex = digits.length - decimals;
-  return `${formatNumber(BigInt(digits.slice(0, pointIndex)))}${decimals > 0 ? `.${digits.slice(pointIndex)}` : ""} ${kind}`;
+  const fraction = decimals > 0 ? `.${digits.slice(pointIndex)}` : "";
+  return `${formatNumber(BigInt(digits.slice(0, pointIndex)))}${fraction} ${kind.replace(":", " ")}`;
+}
+
+/** @param {string} kind */
+function getDecimals(kind) {
+  return decimalsByKind.get(kind.replace(/^unverified:/, ""));
 }
 
 /** Adds the kind to formatQuantity, unless the unit names it. @param {string} quantity @param {string} kind */
 export function describeQuantity(quantity, kind) {
-  return decimalsByKind.has(kind) ? formatQuantity(quantity, kind) : `${formatQuantity(quantity, kind)} of ${kind}`;
+  return getDecimals(kind) !== undefined ? formatQuantity(quantity, kind) : `${formatQuantity(quantity, kind)} of ${kind}`;
 }
 
 /** Uses the largest metric unit that the mass reaches. @param {string} milligrams */

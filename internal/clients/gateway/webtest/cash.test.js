@@ -49,3 +49,23 @@ for (const [device, viewport] of Object.entries(VIEWPORTS)) {
     await checkPage("cash-order", "Net effect", "246,250.00 USD", "753,750.05 USD", "25 t of copper/A");
   });
 }
+
+test("only a registered code has a unit, also one that is registered while the page is open", async () => {
+  const tab = new ConsoleTab(await browser.newPage(), network, "auditor", "desktop");
+  let isRegistered = false;
+  await tab.page.route("**/holdings?*", async (route) => {
+    if (!isRegistered) {
+      isRegistered = true;
+      network.runCommand("kind", "register", "EUR", "--decimals", "2", "--issuer", "0");
+      issueReceipt("alice", "EUR", "12.50");
+    }
+    const response = await route.fetch();
+    const body = (await response.text()).replaceAll('"copper/A"', '"GOLD"').replaceAll('"EUR"', '"unverified:EUR"');
+    await route.fulfill({ response, body });
+  });
+  await tab.openPage("holdings/alice");
+  await tab.signIn();
+  await tab.waitForText("GOLD");
+  await tab.waitForText("12.50 unverified EUR");
+  assert.doesNotMatch(await tab.page.locator("main").innerText(), /units/);
+});

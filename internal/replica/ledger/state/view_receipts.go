@@ -173,7 +173,7 @@ func (v *View) ListOwnedIDs(query *api.HoldingsQuery, start, end uint64) (owned 
 	owned.IsLastRange, owned.KeyCount = v.state.Receipts.Heads.ScanMatching(start, end, summary, mask, selectsKey, summarize, func(key, head []byte) {
 		v.state.DecodeRecord(key, head, &v.buffer)
 		if found := &v.buffer.State; window.Contains(found.ID) && (isHolder && found.Terms.IsLockedTo(owner) || !isHolder && found.Owner == owner) &&
-			query.SelectsState(found.Kind, found.Owner) {
+			query.SelectsState(found) {
 			owned.Keys = append(owned.Keys, key...)
 		}
 	})
