@@ -47,6 +47,14 @@ run_tessera transfer "$tainted" --to-ledger 0 --confirmed
 run_tessera redeem "$redeemed"
 run_tessera order create --transfer "$endorsed=alice" --transfer "$tainted=bob" --to-ledger 0 --output order.json
 run_tessera order sign order.json --key alice --yes
+locked=$(issue_copper 0 W6)
+run_tessera lock "$locked" --holder bob --purpose pledge
+frozen=$(run_tessera issue --ledger 1 --warrant W7 --owner alice --kind copper/A --quantity 25t --indivisible --quiet)
+run_tessera freeze "$frozen" --reference Fixture
+run_tessera account create treasury --threshold 2 --member alice --member bob
+run_tessera kind register USD --decimals 2 --issuer 0
+cash=$(run_tessera issue --ledger 0 --warrant WIRE-1 --owner treasury --kind USD --quantity 1000.50 --quiet)
+run_tessera transfer "$cash" --to-ledger 1 --from-owner treasury --to-owner bob
 run_tessera evidence declare 2 --reason Fixture --yes
 until run_tessera evidence list --json | jq --exit-status '.incidents[0].committed_by | contains([0, 1])'; do sleep 0.2; done
 run_tessera evidence export 2 --output evidence.json
@@ -54,10 +62,11 @@ run_tessera proof export "$endorsed" --output proof.json
 run_tessera replica backup --config replicas/0-0/replica.toml --output backup
 
 record_answer() { run_tessera "$@" --json | jq --compact-output --arg command "$*" '{$command, output: .}' >>../answers.jsonl; }
-for id in $endorsed $tainted $redeemed $merged $parts; do
+for id in $endorsed $tainted $redeemed $merged $parts $locked $frozen $cash; do
   record_answer show "$id"
   record_answer history "$id"
 done
+record_answer account show treasury
 record_answer order show order.json
 record_answer proof verify proof.json --manifest devnet-genesis.json
 record_answer evidence verify evidence.json
