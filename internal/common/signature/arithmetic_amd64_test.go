@@ -14,25 +14,10 @@ import (
 	"filippo.io/edwards25519"
 )
 
-// getLimbs returns the limbs of one lane and their widths, least significant first.
-func getLimbs(b *backend, v *elementVector, lane int) (limbs []*uint64, widths []uint) {
-	for limb := range v {
-		if b.laneCount == avx2LaneCount {
-			limbs, widths = append(limbs, &v[limb][lane], &v[limb][lane+avx2LaneCount]), append(widths, lowHalfBits, limbBits-lowHalfBits)
-		} else {
-			limbs, widths = append(limbs, &v[limb][lane]), append(widths, limbBits)
-		}
-	}
-	return limbs, widths
-}
+// maxLimb and getMaxFloatLimb are the bounds that the generator assumes.
+const maxLimb = limbMask + 19<<13
 
-// getMaxLimb returns the bound that the generator assumes.
-func getMaxLimb(width uint) uint64 {
-	if width == limbBits {
-		return limbMask + 19<<13
-	}
-	return 1<<width + 1<<(width-7)
-}
+func getMaxFloatLimb(limb int) float64 { return getPowerOfTwo(getFloatOffset(limb+1)-1) * 129 / 128 }
 
 func convertLittleEndian(encoded []byte) *big.Int {
 	reversed := slices.Clone(encoded)
@@ -48,12 +33,21 @@ func convertUint256(value uint256) *big.Int {
 
 func convertLane(t *testing.T, b *backend, v *elementVector, lane int) *big.Int {
 	value := new(big.Int)
-	limbs, widths := getLimbs(b, v, lane)
-	for index, limb := range slices.Backward(limbs) {
-		if limit := getMaxLimb(widths[index]); *limb > limit {
-			t.Fatalf("%s: limb %d is %#x, limit is %#x", b.name, index, *limb, limit)
+	if b.laneCount == avx2LaneCount {
+		for index, limbs := range v.getFloats() {
+			if math.Abs(limbs[lane]) > getMaxFloatLimb(index) || math.Mod(limbs[lane], getPowerOfTwo(getFloatOffset(index))) != 0 {
+				t.Fatalf("%s: limb %d is %x, expected a multiple of 2^%d up to %x", b.name, index, limbs[lane], getFloatOffset(index), getMaxFloatLimb(index))
+			}
+			limb, _ := big.NewFloat(limbs[lane]).Int(nil)
+			value.Add(value, limb)
 		}
-		value.Add(value.Lsh(value, widths[index]), new(big.Int).SetUint64(*limb))
+		return value
+	}
+	for index, limbs := range slices.Backward(v[:]) {
+		if limbs[lane] > maxLimb {
+			t.Fatalf("%s: limb %d is %#x, limit is %#x", b.name, index, limbs[lane], maxLimb)
+		}
+		value.Add(value.Lsh(value, limbBits), new(big.Int).SetUint64(limbs[lane]))
 	}
 	return value
 }
@@ -61,11 +55,19 @@ func convertLane(t *testing.T, b *backend, v *elementVector, lane int) *big.Int 
 // generateVector uses extreme limbs, which signatures almost never produce.
 func generateVector(b *backend, random *rand.Rand) (v elementVector) {
 	for lane := range b.laneCount {
-		limbs, widths := getLimbs(b, &v, lane)
 		choiceCount := 1 + random.IntN(8)
-		for index, width := range widths {
-			mask, limit := uint64(1)<<width-1, getMaxLimb(width)
-			*limbs[index] = []uint64{mask, mask - 18, limit, 0, mask - 19, 1, mask + 1, random.Uint64N(limit)}[random.IntN(choiceCount)]
+		if b.laneCount != avx2LaneCount {
+			for index := range v {
+				v[index][lane] = []uint64{limbMask, limbMask - 18, maxLimb, 0, limbMask - 19, 1, limbMask + 1, random.Uint64N(maxLimb)}[random.IntN(choiceCount)]
+			}
+			continue
+		}
+		sign := float64(1 - 2*random.IntN(2))
+		for index := range avx2LimbCount {
+			weight := getPowerOfTwo(getFloatOffset(index))
+			limit := getMaxFloatLimb(index) / weight
+			nearLimit, anyLimb := limit-float64(random.IntN(1<<20)), math.Round(limit*(2*random.Float64()-1))
+			v.getFloats()[index][lane] = sign * weight * []float64{nearLimit, 0, -nearLimit, -1, limit, 19, limit / 129 * 128, anyLimb}[random.IntN(choiceCount)]
 		}
 	}
 	return v

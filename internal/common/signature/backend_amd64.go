@@ -36,12 +36,12 @@ type backend struct {
 	verifierPool, signerPool sync.Pool
 }
 
-// backends lists what the processor supports, fastest first. GODEBUG=cpu.avx512f=off
+// backends lists what the processor supports, fastest first. The AVX2 backend also uses FMA. GODEBUG=cpu.avx512f=off
 // leaves AVX2, and cpu.avx2=off selects the library.
 var backends = listBackends()
 
 func listBackends() (supported []*backend) {
-	if !cpu.X86.HasAVX2 {
+	if !cpu.X86.HasAVX2 || !cpu.X86.HasFMA {
 		return nil
 	}
 	if cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA {
