@@ -37,8 +37,10 @@ type CutResult struct {
 	Height uint64 `json:"height"`
 	// MaxTime is lower than that of the query if a block has received a message from after its sender's maximum time.
 	MaxTime receipt.Timestamp `json:"max_time"`
-	// PrecedesRetirement means that a later block declares one of Retired faulty, or reclaims receipts.
+	// PrecedesRetirement means that the retirements were not complete at that block.
 	PrecedesRetirement bool `json:"precedes_retirement,omitempty"`
+	// Retired has the ledgers that this one has sealed by now.
+	Retired label.Set `json:"retired,omitzero"`
 }
 
 // StatementQuery selects live receipts after the block at Height.
@@ -47,16 +49,17 @@ type StatementQuery struct {
 	// AsHolder selects the receipts that are locked to Owner instead.
 	AsHolder bool   `json:"as_holder,omitempty"`
 	Height   uint64 `json:"height"`
-	// Retired excludes the receipts that were exported to these ledgers.
-	Retired   label.Set `json:"retired,omitzero"`
-	PageIndex uint32    `json:"page_index"`
+	// Retired excludes the receipts that were exported to these ledgers, and includes the issuer's shares of those stranded there.
+	Retired label.Set  `json:"retired,omitzero"`
+	StartID receipt.ID `json:"start_id"`
 }
 
 // StatementPage answers a StatementQuery.
 type StatementPage struct {
 	// Holdings has concatenated encodings of Holding, ordered by ID.
 	Holdings []byte `json:"holdings"`
-	IsLast   bool   `json:"is_last"`
+	// NextID is the StartID of the next page, or nil after the last one.
+	NextID *receipt.ID `json:"next_id"`
 	// Outstanding has the issued less the redeemed quantity by kind, on the first page of a QueryStock.
 	Outstanding map[string]*big.Int `json:"outstanding,omitempty"`
 }
@@ -73,18 +76,32 @@ type Holding struct {
 	// OrderID and Destination are zero unless the receipt is OUTGOING.
 	OrderID     receipt.OrderID
 	Destination label.LedgerID
+	// Upstream has the retired ledgers in the label, if the receipt has one issuer, which remains. A retirement can have voided such a copy.
+	Upstream label.Set
 }
+
+// The flags of an encoded Holding.
+const (
+	holdingIsOutgoing = 1 << iota
+	holdingHasUpstream
+)
 
 // IsOutgoing reports whether the controller awaits the outcome of OrderID.
 func (h *Holding) IsOutgoing() bool { return h.OrderID != receipt.OrderID{} }
 
 // AppendTo appends the canonical encoding of h.
 func (h *Holding) AppendTo(buffer []byte) []byte {
-	buffer = h.State.AppendTo(buffer)
-	if !h.IsOutgoing() {
-		return append(buffer, 0)
+	buffer = append(h.State.AppendTo(buffer), 0)
+	flagsIndex := len(buffer) - 1
+	if h.IsOutgoing() {
+		buffer[flagsIndex] |= holdingIsOutgoing
+		buffer = append(append(buffer, byte(h.Destination)), h.OrderID[:]...)
 	}
-	return append(append(buffer, 1, byte(h.Destination)), h.OrderID[:]...)
+	if !h.Upstream.IsEmpty() {
+		buffer[flagsIndex] |= holdingHasUpstream
+		buffer = h.Upstream.AppendTo(buffer)
+	}
+	return buffer
 }
 
 // VisitHoldings decodes concatenated results of AppendTo. The Holding is valid only during the call of visit.
@@ -92,10 +109,14 @@ func VisitHoldings(encoded []byte, visit func(*Holding)) error {
 	var holding Holding
 	for reader := codec.NewReader(encoded); reader.Len() > 0; {
 		reader.Advance(holding.State.DecodeAt(reader.Position()))
-		holding.OrderID, holding.Destination = receipt.OrderID{}, 0
-		if reader.ReadUint8() != 0 {
+		holding.OrderID, holding.Destination, holding.Upstream = receipt.OrderID{}, 0, label.Set{}
+		flags := reader.ReadUint8()
+		if flags&holdingIsOutgoing != 0 {
 			holding.Destination = label.LedgerID(reader.ReadUint8())
 			reader.ReadInto(holding.OrderID[:])
+		}
+		if flags&holdingHasUpstream != 0 {
+			reader.Advance(holding.Upstream.DecodeAt(reader.Position()))
 		}
 		if reader.Err() != nil {
 			return reader.Err()

@@ -28,8 +28,9 @@ var errNotCommitted = errors.New("the ledger has not reached the statement's tim
 // statementCut has the last block of each ledger that a statement includes. No included block has received a message
 // from an excluded one, so a receipt's history is cut at exactly one state, whatever the ledgers' clocks are.
 type statementCut struct {
-	asOf  time.Time
-	query api.CutQuery
+	asOf      time.Time
+	isCurrent bool
+	query     api.CutQuery
 	// ledgers are those with an entry in heights. errs has the other remaining ones.
 	ledgers            label.Set
 	heights            [label.MaxLedgers]uint64
@@ -44,7 +45,7 @@ func (c *Client) findStatementCut(ctx context.Context, asOf time.Time) (*stateme
 		return nil, fmt.Errorf("%w: the statement's time is %s, expected one from 1970 on that is not in the future; it is now %s",
 			ErrInvalidRequest, asOf.UTC().Format(time.RFC3339Nano), now.UTC().Format(time.RFC3339Nano))
 	}
-	cut := &statementCut{asOf: cmp.Or(asOf.UTC(), now.UTC()), ledgers: c.ListLedgers(ctx), errs: ledgerErrors{}}
+	cut := &statementCut{asOf: cmp.Or(asOf.UTC(), now.UTC()), isCurrent: asOf.IsZero(), ledgers: c.ListLedgers(ctx), errs: ledgerErrors{}}
 	cut.query = api.CutQuery{MaxTimes: slices.Repeat([]receipt.Timestamp{receipt.Never}, c.keyring.LedgerCount()), Retired: c.keyring.RetiredLedgers()}
 	cut.ledgers = cut.ledgers.Subtract(cut.query.Retired)
 	if asOf.IsZero() {
@@ -58,6 +59,9 @@ func (c *Client) findStatementCut(ctx context.Context, asOf time.Time) (*stateme
 	for range maxCutRounds {
 		if isFinal := c.lowerCut(ctx, cut); isFinal {
 			return cut, nil
+		}
+		if c.keyring.RetiredLedgers() != cut.query.Retired { // That happens at most once for each ledger.
+			return c.findStatementCut(ctx, asOf)
 		}
 	}
 	return nil, fmt.Errorf("%w: the ledgers' clocks gave no consistent cut in %d rounds", ErrUnavailable, maxCutRounds)
@@ -86,7 +90,7 @@ func (c *Client) lowerCut(ctx context.Context, cut *statementCut) (isFinal bool)
 			cut.heights[ledger], cut.query.MaxTimes[ledger] = result.Height, result.MaxTime
 			cut.precedesRetirement = cut.precedesRetirement || result.PrecedesRetirement
 		})
-	return isFinal
+	return isFinal && c.keyring.RetiredLedgers() == query.Retired
 }
 
 // queryCut makes an idle ledger commit a block, because only a later block proves that none can follow at the statement's time.
@@ -98,6 +102,9 @@ func (c *Client) queryCut(ctx context.Context, ledger label.LedgerID, query api.
 		result, err := queryMatchingJSON[api.CutResult](ctx, c, ledger, api.QueryCut, encodeQuery(query))
 		if err == nil && !result.IsOpen && (result.MaxTime > maxTime || result.MaxTime < maxTime.Add(-2*indexkey.MaxClockLead)) {
 			err = fmt.Errorf("%w: max_time is %v, expected %v or up to %v less", ErrDishonestLedger, result.MaxTime, maxTime, 2*indexkey.MaxClockLead)
+		}
+		if err == nil && !result.Retired.IsSubsetOf(c.keyring.RetiredLedgers()) { // A retired ledger that still answers would count besides its replacements.
+			c.getSession(ledger).fetchKeys(ctx)
 		}
 		if err != nil || !result.IsOpen {
 			return result, err

@@ -19,12 +19,12 @@ func TestLyingReplicaCannotChangeStatement(t *testing.T) {
 			forged := api.Holding{State: network.newView(receipt.ID{2}, 1, sourceLedger).State}
 			truths := map[string]any{
 				api.QueryCut:          api.CutResult{Height: 7, MaxTime: receipt.NewTimestamp(asOf)},
-				api.QueryPastHoldings: api.StatementPage{Holdings: inTransit.AppendTo(nil), IsLast: true},
+				api.QueryPastHoldings: api.StatementPage{Holdings: inTransit.AppendTo(nil)},
 				api.QuerySettled:      []bool{false},
 			}
 			lies := map[string]any{
 				api.QueryCut:          api.CutResult{Height: 1, MaxTime: receipt.NewTimestamp(asOf.Add(-time.Minute))},
-				api.QueryPastHoldings: api.StatementPage{Holdings: forged.AppendTo(nil), IsLast: true},
+				api.QueryPastHoldings: api.StatementPage{Holdings: forged.AppendTo(nil)},
 				api.QuerySettled:      []bool{true},
 			}
 			network.setScript(fakeScript{query: func(replica proof.ReplicaID, query *api.Query) []byte {

@@ -27,6 +27,15 @@ type StockRow struct {
 	Quantity, Locked, Frozen *big.Int
 }
 
+func (r StockRow) addShare(terms *receipt.Terms, quantity uint64) {
+	if terms.HasLock() {
+		r.Locked.Add(r.Locked, new(big.Int).SetUint64(quantity))
+	}
+	if terms.HasFreeze() {
+		r.Frozen.Add(r.Frozen, new(big.Int).SetUint64(quantity))
+	}
+}
+
 // StockStatement has the rows with a quantity, ordered by issuer and kind. A missing ledger has
 // no rows, and the other rows lack the locks and freezes at that ledger.
 type StockStatement struct {
@@ -58,37 +67,31 @@ func (c *Client) readStock(ctx context.Context, asOf time.Time) (StockStatement,
 		issuer label.LedgerID
 		kind   string
 	}
-	var statement StockStatement
-	var holdings []api.Holding
-	rows := map[rowKey]StockRow{}
-	cut, err = c.readStatement(ctx, cut, api.QueryStock, Owner{}, label.NewRangeSet(len(cut.query.MaxTimes)).Subtract(cut.query.Retired), func(issuer label.LedgerID, part statementPart) {
-		holdings = append(holdings, part.holdings...)
-		for kind, quantity := range part.outstanding {
-			if quantity.Sign() != 0 {
-				row := StockRow{issuer, kind, quantity, new(big.Int), new(big.Int)}
-				rows[rowKey{issuer, kind}], statement.Rows = row, append(statement.Rows, row)
-			}
-		}
-	})
+	reader, err := c.openStatement(ctx, cut, api.QueryStock, Owner{}, label.NewRangeSet(len(cut.query.MaxTimes)).Subtract(cut.query.Retired))
 	if err != nil {
 		return StockStatement{}, err
 	}
-	var quantity big.Int
-	for _, holding := range holdings {
-		for _, share := range holding.State.Backing {
-			row, isListed := rows[rowKey{share.Issuer, holding.State.Kind}]
-			if isListed && holding.State.Terms.HasLock() {
-				row.Locked.Add(row.Locked, quantity.SetUint64(share.Quantity))
-			}
-			if isListed && holding.State.Terms.HasFreeze() {
-				row.Frozen.Add(row.Frozen, quantity.SetUint64(share.Quantity))
+	var statement StockStatement
+	rows := map[rowKey]StockRow{}
+	for issuer, page := range reader.firstPages {
+		for kind, quantity := range page.outstanding {
+			if quantity.Sign() != 0 {
+				row := StockRow{issuer, kind, quantity, new(big.Int), new(big.Int)}
+				rows[rowKey{issuer, kind}], statement.Rows = row, append(statement.Rows, row)
+				c.GetManifestFor(ctx, receipt.State{Kind: kind, Backing: receipt.Backing{{Issuer: issuer}}}) // The caller needs the units.
 			}
 		}
 	}
-	for _, row := range statement.Rows {
-		c.GetManifestFor(ctx, receipt.State{Kind: row.Kind, Backing: receipt.Backing{{Issuer: row.Issuer}}}) // The caller needs the units.
+	for holdings := range reader.IterateParts(ctx, 0) {
+		for _, holding := range holdings {
+			for _, share := range holding.State.Backing {
+				if row, isListed := rows[rowKey{share.Issuer, holding.State.Kind}]; isListed {
+					row.addShare(holding.State.Terms, share.Quantity)
+				}
+			}
+		}
 	}
 	slices.SortFunc(statement.Rows, func(a, b StockRow) int { return cmp.Or(cmp.Compare(a.Issuer, b.Issuer), cmp.Compare(a.Kind, b.Kind)) })
-	statement.StatementScope = cut.buildScope(asOf)
+	statement.StatementScope = reader.GetScope()
 	return statement, nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"math/big"
 	"slices"
 	"strings"
@@ -56,30 +57,17 @@ func (f *statementFlags) parseTime(env *environment) (time.Time, error) {
 	return asOf, nil
 }
 
-type csvStatement interface {
-	WriteCSV(io.Writer, *proof.Manifest) error
-}
-
-// printStatement fails after the output if a ledger's part is missing.
-func (s *session) printStatement(flags *statementFlags, statement csvStatement, scope display.StatementScope, writeText func(io.Writer)) (err error) {
+// reportStatementScope follows the output. It fails if a ledger's part is missing.
+func (s *session) reportStatementScope(scope display.StatementScope) error {
 	manifest := s.client.Manifest()
-	if flags.isCSV() {
-		output := bufio.NewWriter(s.env.stdout)
-		err = cmp.Or(statement.WriteCSV(output, manifest), output.Flush())
-	} else {
-		err = s.env.printResult(statement, func(output io.Writer) {
-			fmt.Fprintf(output, "As of %s\n\n", scope.AsOf.Format(time.RFC3339Nano))
-			writeText(output)
-		})
-	}
 	for _, ledger := range slices.Sorted(maps.Keys(scope.EarlierTimes)) {
 		fmt.Fprintf(s.env.stderr, "The clock of %s was behind another, so its part ends at %s.\n", manifest.DescribeLedger(ledger), scope.EarlierTimes[ledger].Format(time.RFC3339Nano))
 	}
 	if !scope.Retired.IsEmpty() {
 		fmt.Fprintln(s.env.stderr, display.DescribeRetiredHoldings(manifest, scope.Retired))
 	}
-	if err != nil || len(scope.Missing) == 0 {
-		return err
+	if len(scope.Missing) == 0 {
+		return nil
 	}
 	var causes []string
 	for _, missing := range scope.Missing {
@@ -95,25 +83,78 @@ func formatDecimalSum(manifest *proof.Manifest, kind, digits string) string {
 }
 
 func (s *session) printHoldingsStatement(ctx context.Context, flags *statementFlags, owner client.Owner, ledgers label.Set, asOf time.Time) error {
-	result, err := s.client.GetHoldingsStatement(ctx, owner, ledgers, asOf)
+	reader, err := s.client.OpenHoldingsStatement(ctx, owner, ledgers, asOf)
 	if err != nil {
 		return err
 	}
-	statement, d := display.NewHoldingsStatement(s.client.Manifest(), result, ledgers), s.newDescriber()
-	return s.printStatement(flags, &statement, statement.StatementScope, func(output io.Writer) {
-		rows, terms := make([][]string, len(statement.Receipts)), make([]*receipt.Terms, len(statement.Receipts))
-		for index, listed := range statement.Receipts {
-			terms[index] = result.Holdings[index].State.Terms
-			rows[index] = []string{
-				listed.ID.String(), listed.Kind, d.manifest.FormatQuantity(listed.Kind, listed.Quantity), d.describeOwner(listed.Owner), d.manifest.DescribeLedger(listed.Controller), listed.Status,
+	timeout, _ := flags.command.Flags().GetDuration("timeout") // The reader of the output may be slow, so each page has its own timeout.
+	stream, output := display.NewHoldingsStream(flags.command.Root().Context(), s.client, reader, ledgers, timeout), bufio.NewWriter(s.env.stdout)
+	switch {
+	case flags.isCSV():
+		err = stream.WriteCSV(output)
+	case s.env.jsonOutput:
+		err = stream.WriteJSON(output, math.MaxInt)
+	default:
+		s.writeHoldingsStatement(output, stream)
+	}
+	if err := cmp.Or(err, output.Flush()); err != nil {
+		return err
+	}
+	return s.reportStatementScope(stream.GetSummary().StatementScope)
+}
+
+func writeStatementTime(output io.Writer, asOf time.Time) {
+	fmt.Fprintf(output, "As of %s\n\n", asOf.Format(time.RFC3339Nano))
+}
+
+// writeHoldingsStatement joins the parts into tables of at least listChunkSize rows.
+func (s *session) writeHoldingsStatement(output io.Writer, stream *display.HoldingsStream) {
+	var rows [][]string
+	var terms []*receipt.Terms
+	d := s.newDescriber()
+	writeRows := func() {
+		if len(rows) > 0 {
+			d.writeTableWithTerms(output, []string{"RECEIPT", "KIND", "QUANTITY", "OWNER", "CONTROLLER", "STATUS"}, rows, terms)
+			fmt.Fprintln(output)
+		}
+		rows, terms = nil, nil
+	}
+	writeStatementTime(output, stream.GetSummary().AsOf)
+	for holdings, receipts := range stream.IterateParts {
+		d.manifest = s.client.Manifest()
+		for index, listed := range receipts {
+			owner, isNamed := d.keyNames[listed.Owner]
+			if !isNamed {
+				owner = listed.OwnerAddress
 			}
+			terms = append(terms, holdings[index].State.Terms)
+			rows = append(rows, []string{
+				listed.ID.String(), listed.Kind, d.manifest.FormatQuantity(listed.Kind, listed.Quantity), owner, d.manifest.DescribeLedger(listed.Controller), listed.Status,
+			})
 		}
-		d.writeTableWithTerms(output, []string{"RECEIPT", "KIND", "QUANTITY", "OWNER", "CONTROLLER", "STATUS"}, rows, terms)
-		fmt.Fprintf(output, "\nReceipts: %d\n", statement.ReceiptCount)
-		for _, total := range statement.Totals {
-			fmt.Fprintf(output, "%s: %s\n", escapeText(total.Kind), formatDecimalSum(d.manifest, total.Kind, total.Quantity))
+		if len(rows) >= listChunkSize {
+			writeRows()
 		}
-	})
+	}
+	writeRows()
+	summary := stream.GetSummary()
+	fmt.Fprintf(output, "Receipts: %d\n", summary.ReceiptCount)
+	for _, total := range summary.Totals {
+		fmt.Fprintf(output, "%s: %s\n", escapeText(total.Kind), formatDecimalSum(d.manifest, total.Kind, total.Quantity))
+	}
+}
+
+func writeStock(output io.Writer, manifest *proof.Manifest, stock *display.Stock) {
+	var rows [][]string
+	for _, row := range stock.Rows {
+		cells := []string{manifest.DescribeLedger(row.Issuer), row.Kind}
+		for _, digits := range []string{row.Quantity, row.Locked, row.Frozen} {
+			cells = append(cells, formatDecimalSum(manifest, row.Kind, digits))
+		}
+		rows = append(rows, cells)
+	}
+	writeStatementTime(output, stock.AsOf)
+	writeTable(output, []string{"ISSUER", "KIND", "QUANTITY", "LOCKED", "FROZEN"}, rows)
 }
 
 func newStockCommand(env *environment) *cobra.Command {
@@ -136,16 +177,11 @@ func newStockCommand(env *environment) *cobra.Command {
 		}
 		manifest := s.client.Manifest()
 		stock := display.NewStock(manifest, result)
-		return s.printStatement(flags, &stock, stock.StatementScope, func(output io.Writer) {
-			var rows [][]string
-			for _, row := range stock.Rows {
-				cells := []string{manifest.DescribeLedger(row.Issuer), row.Kind}
-				for _, digits := range []string{row.Quantity, row.Locked, row.Frozen} {
-					cells = append(cells, formatDecimalSum(manifest, row.Kind, digits))
-				}
-				rows = append(rows, cells)
-			}
-			writeTable(output, []string{"ISSUER", "KIND", "QUANTITY", "LOCKED", "FROZEN"}, rows)
-		})
+		if flags.isCSV() {
+			err = stock.WriteCSV(env.stdout, manifest)
+		} else {
+			err = env.printResult(stock, func(output io.Writer) { writeStock(output, manifest, &stock) })
+		}
+		return cmp.Or(err, s.reportStatementScope(stock.StatementScope))
 	})
 }

@@ -145,7 +145,7 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 		FrameKind:            FrameDetection, Options: config.Options.Detection,
 	})
 	r.queries = query.New(r.loop, query.Config{
-		Consensus: core, Engine: r.engine, Channels: r.endpoint, Evidence: r.detector, Ledger: state, Store: r.store, Checkpoints: config.Checkpoints,
+		Consensus: core, Engine: r.engine, Channels: r.endpoint, Evidence: r.detector, Ledger: state, Store: r.store, Checkpoints: config.Checkpoints, Sleep: config.Sleep,
 		Keyring: config.Keyring, Verifier: config.Verifier, GetStatus: r.getStatusResult, IsUpgradeRunning: r.upgrader.IsMigrating,
 		GetIdleCPURatio: config.GetIdleCPURatio, IsCopyingHistory: r.isCopyingHistory, ListPeerHeights: r.engine.Channels().ListPeerHeights,
 	})

@@ -17,13 +17,15 @@ import (
 
 // Counters count a replica's activity since its start.
 type Counters struct {
-	RequestsCommitted     uint64 `json:"requests_committed"`
-	DeliveriesCommitted   uint64 `json:"deliveries_committed"`
-	PayloadBytesCommitted uint64 `json:"payload_bytes_committed"`
-	RequestsInvalid       uint64 `json:"requests_invalid"`
-	EntriesOverloaded     uint64 `json:"entries_overloaded"`
-	ReceiptsRead          uint64 `json:"receipts_read"`
-	DisputesSent          uint64 `json:"disputes_sent"`
+	RequestsCommitted          uint64 `json:"requests_committed"`
+	DeliveriesCommitted        uint64 `json:"deliveries_committed"`
+	PayloadBytesCommitted      uint64 `json:"payload_bytes_committed"`
+	RequestsInvalid            uint64 `json:"requests_invalid"`
+	EntriesOverloaded          uint64 `json:"entries_overloaded"`
+	ReceiptsRead               uint64 `json:"receipts_read"`
+	DisputesSent               uint64 `json:"disputes_sent"`
+	StatementCheckpointsStored uint64 `json:"statement_checkpoints_stored"`
+	StatementCheckpointsFailed uint64 `json:"statement_checkpoints_failed"`
 	// InputsPartitioned were executed in partitions, and InputsDiscarded again in the serial phase.
 	InputsPartitioned uint64 `json:"inputs_partitioned"`
 	InputsDiscarded   uint64 `json:"inputs_discarded"`
@@ -72,6 +74,7 @@ func (r *Replica) Status() Status {
 	}
 	status.Consensus.SnapshotsInstalled += r.repairSnapshotCount
 	status.RequestsInvalid, status.EntriesOverloaded, status.ReceiptsRead = r.pool.InvalidCount(), r.sessions.OverloadedCount(), r.queries.ReceiptsRead()
+	status.StatementCheckpointsStored, status.StatementCheckpointsFailed = r.queries.CountCheckpoints()
 	summary := r.engine.CommittedSummary()
 	status.InputsPartitioned, status.InputsDiscarded = summary.ParallelInputCount, summary.DiscardedInputCount
 	status.MissingHeight, status.CopyingHistory = r.loader.GetMissingHistory()

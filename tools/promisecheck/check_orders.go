@@ -82,6 +82,7 @@ func checkCalls(calls []call, facts networkFacts) report {
 	c.checkSigners(calls)
 	c.checkThresholds(calls)
 	c.checkCash(calls)
+	allCalls := calls
 	calls = c.checkRetirement(calls)
 	c.collectEvidence(calls)
 	c.collectPolicies(calls)
@@ -126,6 +127,7 @@ func checkCalls(calls []call, facts networkFacts) report {
 	c.checkReads(calls)
 	c.checkFeeds(calls)
 	c.checkFinalState(calls)
+	c.checkRetirementStatements(allCalls)
 	return c.report
 }
 

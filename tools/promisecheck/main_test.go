@@ -117,6 +117,11 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: outageArguments, ExpectedOutput: "violation of retirement",
 		},
 		{
+			Name: "statement_omits_stranded_receipts", File: "../../internal/replica/statement/replay.go",
+			Old: "err = r.addStrandedShares()", New: "_ = r.addStrandedShares",
+			TestArguments: retirementArguments, ExpectedOutput: "violation of statement",
+		},
+		{
 			Name: "search_never_marks_the_controller", File: "../../client/find_home.go",
 			Old: "found.IsControllerUnverified = !found.Unavailable.IsEmpty() || ", New: "found.IsControllerUnverified = ",
 			TestArguments: outageArguments, ExpectedOutput: "violation of unverified",

@@ -130,6 +130,9 @@ type call struct {
 	EarlierTimes map[label.LedgerID]time.Time `json:",omitempty"`
 	States       []receipt.State              `json:",omitempty"`
 	Stock        map[label.LedgerID]stockRow  `json:",omitempty"`
+	// Phase is empty for a statement that was read before the retirements. LacksRetired reports client.MissingRetired.
+	Phase        statementPhase `json:",omitzero"`
+	LacksRetired bool           `json:",omitzero"`
 	// IsShed reports that the only submission of an order failed with client.ErrOverloaded.
 	IsShed bool `json:",omitzero"`
 	// IsPruned reports that an archive did not cover the call.

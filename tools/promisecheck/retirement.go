@@ -25,7 +25,7 @@ const (
 // recordRetirement follows the final state. It retires the dishonest ledgers, then destroys and
 // retires the first ledgers while the lots trade, and asks for the outcomes, holdings and balances.
 func (r *recorder) recordRetirement(cluster *chaos.Cluster, dishonest []label.LedgerID, o options) error {
-	honestCount, destroyed := o.background.LedgerCount, label.NewRangeSet(o.destroyedLedgerCount)
+	honestCount, destroyed, start := o.background.LedgerCount, label.NewRangeSet(o.destroyedLedgerCount), time.Now()
 	if !o.keepsAllHistory() {
 		if err := r.pruneArchives(label.NewRangeSet(honestCount).Subtract(destroyed)); err != nil {
 			return err
@@ -56,7 +56,7 @@ func (r *recorder) recordRetirement(cluster *chaos.Cluster, dishonest []label.Le
 		}
 		r.auditNetwork(callReconcile, via, finalCallTimeout)
 	}
-	return err
+	return errors.Join(err, r.recordRetirementStatements(start))
 }
 
 // destroyAndRetire first drops the messages to one remaining ledger, so that the last settlements reach only some of their issuers.

@@ -2,8 +2,11 @@ package main
 
 import (
 	"context"
+	"errors"
 	"log"
 	"math/rand/v2"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,17 +29,20 @@ type stockRow struct{ Quantity, Locked, Frozen uint64 }
 func (c *call) setStatementScope(scope client.StatementScope) {
 	c.EarlierTimes = scope.EarlierTimes
 	for _, missing := range scope.Missing {
-		if missing.Reason == client.MissingPruned {
+		switch {
+		case missing.Reason == client.MissingPruned:
 			c.IsPruned = true
-		} else {
+		case missing.Reason == client.MissingRetired && c.Phase != "":
+			c.LacksRetired = true
+		default:
 			c.Unavailable.Add(missing.Ledger)
 		}
 	}
 }
 
-func (r *recorder) recordHoldingsStatement(ownerIndex int, asOf receipt.Timestamp, timeout time.Duration) {
+func (r *recorder) recordHoldingsStatement(ownerIndex int, asOf receipt.Timestamp, phase statementPhase, timeout time.Duration) {
 	owner := r.getOwner(ownerIndex)
-	r.recordCall(call{Kind: callStatement, Owner: owner.PublicKey, AsOf: asOf}, timeout, func(ctx context.Context, recorded *call) error {
+	r.recordCall(call{Kind: callStatement, Owner: owner.PublicKey, AsOf: asOf, Phase: phase}, timeout, func(ctx context.Context, recorded *call) error {
 		statement, err := r.reader.GetHoldingsStatement(ctx, owner, r.reader.ListLedgers(ctx), asOf.Time())
 		recorded.setStatementScope(statement.StatementScope)
 		for _, holding := range statement.Holdings {
@@ -46,8 +52,8 @@ func (r *recorder) recordHoldingsStatement(ownerIndex int, asOf receipt.Timestam
 	})
 }
 
-func (r *recorder) recordStock(auditor *client.Client, asOf receipt.Timestamp) {
-	r.recordCall(call{Kind: callStock, AsOf: asOf, Stock: map[label.LedgerID]stockRow{}}, finalCallTimeout, func(ctx context.Context, recorded *call) error {
+func (r *recorder) recordStock(auditor *client.Client, asOf receipt.Timestamp, phase statementPhase) {
+	r.recordCall(call{Kind: callStock, AsOf: asOf, Phase: phase, Stock: map[label.LedgerID]stockRow{}}, finalCallTimeout, func(ctx context.Context, recorded *call) error {
 		statement, err := auditor.GetStock(ctx, asOf.Time())
 		recorded.setStatementScope(statement.StatementScope)
 		for _, row := range statement.Rows {
@@ -60,33 +66,65 @@ func (r *recorder) recordStock(auditor *client.Client, asOf receipt.Timestamp) {
 }
 
 func (r *recorder) recordRecentStatement() error {
-	r.recordHoldingsStatement(rand.IntN(ownerCount), receipt.NewTimestamp(time.Now().Add(-rand.N(maxRecentStatementAge))), listingTimeout)
+	r.recordHoldingsStatement(rand.IntN(ownerCount), receipt.NewTimestamp(time.Now().Add(-rand.N(maxRecentStatementAge))), "", listingTimeout)
 	return nil
 }
 
-// recordFinalStatements asks for the times of settling blocks and for the microsecond before them, when those orders are in transit.
+// recordFinalStatements precedes the retirements.
 func (r *recorder) recordFinalStatements() error {
 	r.recordMissingBlockTimes()
-	var times []receipt.Timestamp
+	return r.recordStatements(r.drawBlockTimes(finalStatementCount, func(*call) bool { return true }), "")
+}
+
+// recordRetirementStatements follows the retirements, which have begun at start. It asks for times before, during and after them.
+func (r *recorder) recordRetirementStatements(start time.Time) error {
+	end := time.Now()
+	before := r.drawBlockTimes(finalStatementCount/2, func(recorded *call) bool { return !recorded.IsLotTrade })
+	during := slices.DeleteFunc(r.drawBlockTimes(finalStatementCount/2, func(recorded *call) bool { return recorded.IsLotTrade }), func(asOf receipt.Timestamp) bool {
+		return asOf.Time().Before(start)
+	})
 	for _, recorded := range r.calls {
-		if recorded.BlockTime != 0 && recorded.BlockTime.Time().Before(time.Now()) {
+		if recorded.Kind == callRetire { // The reclaims end each command.
+			for _, lead := range []time.Duration{(recorded.End - recorded.Start) / 2, rand.N(time.Second), rand.N(100 * time.Millisecond)} {
+				during = append(during, receipt.NewTimestamp(r.start.Add(max(recorded.End-lead, recorded.Start))))
+			}
+		}
+	}
+	return errors.Join(r.recordStatements(before, phaseBefore), r.recordStatements(during, phaseDuring),
+		r.recordStatements([]receipt.Timestamp{receipt.NewTimestamp(end)}, phaseAfter))
+}
+
+// drawBlockTimes returns times of the blocks that have saved selected calls, and the microsecond before such times, when those orders are in transit.
+func (r *recorder) drawBlockTimes(count int, isSelected func(*call) bool) (drawn []receipt.Timestamp) {
+	var times []receipt.Timestamp
+	for index := range r.calls {
+		if recorded := &r.calls[index]; recorded.BlockTime != 0 && recorded.BlockTime.Time().Before(time.Now()) && isSelected(recorded) {
 			times = append(times, recorded.BlockTime)
 		}
 	}
+	for index := 0; index < count && len(times) > 0; index++ {
+		drawn = append(drawn, times[rand.IntN(len(times))]-receipt.Timestamp(index%2))
+	}
+	slices.Sort(drawn)
+	return slices.Compact(drawn)
+}
+
+func (r *recorder) recordStatements(times []receipt.Timestamp, phase statementPhase) error {
 	auditor, err := client.Open(r.profileDirectory)
-	if err != nil || len(times) == 0 {
+	if err != nil {
 		return err
 	}
 	defer auditor.Close()
-	log.Print("reading statements")
-	for index := range finalStatementCount {
-		asOf := times[rand.IntN(len(times))] - receipt.Timestamp(index%2)
-		var group errgroup.Group
+	log.Printf("reading statements for %d times", len(times))
+	for _, asOf := range times {
+		var group sync.WaitGroup
 		for ownerIndex := range ownerCount {
-			group.Go(func() error { r.recordHoldingsStatement(ownerIndex, asOf, finalCallTimeout); return nil })
+			group.Go(func() { r.recordHoldingsStatement(ownerIndex, asOf, phase, finalCallTimeout) })
 		}
-		r.recordStock(auditor, asOf)
-		_ = group.Wait() // The errors are in the record.
+		if phase != phaseBefore {
+			r.recordStock(auditor, asOf, phase)
+		}
+		group.Wait()
 	}
 	return nil
 }

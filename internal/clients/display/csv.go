@@ -32,38 +32,45 @@ func describeUnit(manifest *proof.Manifest, kind string) string {
 	return strings.TrimPrefix(manifest.FormatQuantity(kind, 1), "1 ")
 }
 
+func (r *StatementReceipt) listCells(manifest *proof.Manifest) []string {
+	var holder, purpose, reference, warrant string
+	if r.Lock != nil {
+		holder, purpose = r.Lock.HolderAddress.String(), r.Lock.Purpose
+	}
+	if r.Freeze != nil {
+		reference = EscapeCell(r.Freeze.Reference)
+	}
+	if r.Warrant != nil {
+		warrant = EscapeCell(r.Warrant.Number)
+	}
+	controller, operator := formatLedgerCells(manifest, r.Controller)
+	return []string{
+		EscapeCell(r.ID.String()), strconv.FormatUint(r.Version, 10), EscapeCell(r.Kind), strconv.FormatUint(r.Quantity, 10),
+		describeUnit(manifest, r.Kind), r.Amount, r.OwnerAddress, r.Status, holder, purpose, reference, warrant, controller, operator, "",
+	}
+}
+
 // WriteCSV writes one row for each receipt. It adds one for each missing ledger, so that a saved file shows that it is incomplete.
-func (s *HoldingsStatement) WriteCSV(output io.Writer, manifest *proof.Manifest) error {
+func (s *HoldingsStream) WriteCSV(output io.Writer) error {
 	writer := csv.NewWriter(output)
 	header := strings.Split("id,version,kind,quantity,unit,amount,owner_address,status,lock_holder,lock_purpose,freeze_reference,warrant,controller,operator,missing", ",")
 	_ = writer.Write(header) // Error reports a failure.
-	for index := range s.Receipts {
-		listed := &s.Receipts[index]
-		var holder, purpose, reference, warrant string
-		if listed.Lock != nil {
-			holder, purpose = listed.Lock.HolderAddress.String(), listed.Lock.Purpose
+	for _, receipts := range s.IterateParts {
+		for index := range receipts {
+			if err := writer.Write(receipts[index].listCells(s.client.Manifest())); err != nil {
+				return err
+			}
 		}
-		if listed.Freeze != nil {
-			reference = EscapeCell(listed.Freeze.Reference)
-		}
-		if listed.Warrant != nil {
-			warrant = EscapeCell(listed.Warrant.Number)
-		}
-		controller, operator := formatLedgerCells(manifest, listed.Controller)
-		_ = writer.Write([]string{
-			EscapeCell(listed.ID.String()), strconv.FormatUint(listed.Version, 10), EscapeCell(listed.Kind), strconv.FormatUint(listed.Quantity, 10),
-			describeUnit(manifest, listed.Kind), listed.Amount, listed.OwnerAddress, listed.Status, holder, purpose, reference, warrant, controller, operator, "",
-		})
 	}
-	for _, missing := range s.Missing {
-		controller, operator := formatLedgerCells(manifest, missing.Ledger)
+	for _, missing := range s.reader.GetScope().Missing {
+		controller, operator := formatLedgerCells(s.client.Manifest(), missing.Ledger)
 		_ = writer.Write(append(make([]string, len(header)-3), controller, operator, string(missing.Reason)))
 	}
 	writer.Flush()
 	return writer.Error()
 }
 
-// WriteCSV is like that of HoldingsStatement.
+// WriteCSV is like that of HoldingsStream.
 func (s *Stock) WriteCSV(output io.Writer, manifest *proof.Manifest) error {
 	rows := [][]string{{"issuer", "kind", "quantity", "locked", "frozen", "unit", "amount", "operator", "missing"}}
 	for _, row := range s.Rows {

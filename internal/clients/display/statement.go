@@ -1,6 +1,11 @@
 package display
 
 import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"iter"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
@@ -46,13 +51,14 @@ type StatementReceipt struct {
 	Warrant *message.WarrantDetails `json:"warrant,omitempty"`
 }
 
-// HoldingsStatement is the JSON form of a client.HoldingsStatement.
-type HoldingsStatement struct {
+// StatementSummary has the fields of a holdings statement that follow its receipts.
+type StatementSummary struct {
 	StatementScope
-	Ledgers      label.Set          `json:"ledgers"`
-	ReceiptCount int                `json:"receipt_count"`
-	Totals       []StatementTotal   `json:"totals_by_kind"`
-	Receipts     []StatementReceipt `json:"receipts"`
+	Ledgers      label.Set        `json:"ledgers"`
+	ReceiptCount int              `json:"receipt_count"`
+	Totals       []StatementTotal `json:"totals_by_kind"`
+	// NextCursor is nil, as on the last page of any list.
+	NextCursor *string `json:"next_cursor"`
 }
 
 // StatementTotal is a KindTotal without the taint, which a statement does not have.
@@ -67,28 +73,71 @@ type StatementTotal struct {
 	FrozenAmount   string `json:"frozen_amount,omitempty"`
 }
 
-// NewHoldingsStatement returns the JSON form of a statement of ledgers.
-func NewHoldingsStatement(manifest *proof.Manifest, statement client.HoldingsStatement, ledgers label.Set) HoldingsStatement {
-	result := HoldingsStatement{
-		StatementScope: newStatementScope(statement.StatementScope), Ledgers: ledgers, ReceiptCount: len(statement.Holdings),
-		Totals: []StatementTotal{}, Receipts: make([]StatementReceipt, len(statement.Holdings)),
-	}
-	sums, views := KindSums{}, []*message.ReceiptView{{}}
-	for index := range statement.Holdings {
-		holding, listed := &statement.Holdings[index], &result.Receipts[index]
-		*listed = newStatementReceipt(manifest, holding)
-		if index > 0 && listed.Owner == result.Receipts[index-1].Owner { // Encoding an address is costly.
-			listed.OwnerAddress = result.Receipts[index-1].OwnerAddress
-		} else {
-			listed.OwnerAddress = listed.Owner.Address().String()
+// HoldingsStream converts a statement part by part. It can be read once.
+type HoldingsStream struct {
+	client       *client.Client
+	reader       *client.StatementReader
+	parts        iter.Seq[[]api.Holding]
+	ledgers      label.Set
+	sums         KindSums
+	receiptCount int
+}
+
+// NewHoldingsStream takes the statement of ledgers that c has opened. pageTimeout applies to each further page.
+func NewHoldingsStream(ctx context.Context, c *client.Client, reader *client.StatementReader, ledgers label.Set, pageTimeout time.Duration) *HoldingsStream {
+	return &HoldingsStream{client: c, reader: reader, parts: reader.IterateParts(ctx, pageTimeout), ledgers: ledgers, sums: KindSums{}}
+}
+
+// IterateParts yields the holdings of each part, and their JSON forms.
+func (s *HoldingsStream) IterateParts(yield func([]api.Holding, []StatementReceipt) bool) {
+	views := []*message.ReceiptView{{}}
+	for holdings := range s.parts {
+		manifest, receipts := s.client.Manifest(), make([]StatementReceipt, len(holdings))
+		for index := range holdings {
+			holding, listed := &holdings[index], &receipts[index]
+			*listed = newStatementReceipt(manifest, holding)
+			if index > 0 && listed.Owner == receipts[index-1].Owner { // Encoding an address is costly.
+				listed.OwnerAddress = receipts[index-1].OwnerAddress
+			} else {
+				listed.OwnerAddress = listed.Owner.Address().String()
+			}
+			views[0].State = holding.State
+			s.sums.AddReceipts(manifest, views)
 		}
-		views[0].State = holding.State
-		sums.AddReceipts(manifest, views)
+		s.receiptCount += len(holdings)
+		if !yield(holdings, receipts) {
+			return
+		}
 	}
-	for _, total := range sums.ListTotals(manifest) {
-		result.Totals = append(result.Totals, StatementTotal{total.Kind, total.ReceiptCount, total.Quantity, total.Amount, total.LockedQuantity, total.FrozenQuantity, total.LockedAmount, total.FrozenAmount})
+}
+
+// GetSummary is final once all parts are read.
+func (s *HoldingsStream) GetSummary() StatementSummary {
+	summary := StatementSummary{StatementScope: newStatementScope(s.reader.GetScope()), Ledgers: s.ledgers, ReceiptCount: s.receiptCount, Totals: []StatementTotal{}}
+	for _, total := range s.sums.ListTotals(s.client.Manifest()) {
+		summary.Totals = append(summary.Totals, StatementTotal{total.Kind, total.ReceiptCount, total.Quantity, total.Amount, total.LockedQuantity, total.FrozenQuantity, total.LockedAmount, total.FrozenAmount})
 	}
-	return result
+	return summary
+}
+
+// WriteJSON writes one object with the first maxRowCount receipts, and then the fields of GetSummary.
+func (s *HoldingsStream) WriteJSON(output io.Writer, maxRowCount int) error {
+	_, _ = io.WriteString(output, `{"receipts":[`) // A later write fails too.
+	encoder, separator := json.NewEncoder(output), ""
+	for _, receipts := range s.IterateParts {
+		for index := 0; index < len(receipts) && maxRowCount > 0; index++ {
+			_, _ = io.WriteString(output, separator)
+			if err := encoder.Encode(&receipts[index]); err != nil {
+				return err
+			}
+			separator, maxRowCount = ",", maxRowCount-1
+		}
+	}
+	summary, err := json.Marshal(s.GetSummary())
+	if err == nil {
+		_, err = fmt.Fprintf(output, "],%s\n", summary[1:])
+	}
+	return err
 }
 
 func newStatementReceipt(manifest *proof.Manifest, holding *api.Holding) StatementReceipt {

@@ -26,6 +26,11 @@ type call struct {
 	isBodyRead bool
 }
 
+// responseStream is a handler's result that writes its own response, which may outlast the call's timeout.
+type responseStream interface {
+	streamResponse(http.ResponseWriter, *http.Request)
+}
+
 type callKey struct{}
 
 func getCall(request *http.Request) *call { return request.Context().Value(callKey{}).(*call) }
@@ -47,11 +52,7 @@ func (g *gateway) serveCall(methods map[string]endpoint, response http.ResponseW
 	}
 	// It fails only if the client has disconnected.
 	_ = http.NewResponseController(response).SetWriteDeadline(time.Now().Add(responseTimeout))
-	body, isCSV := result.(csvResponse)
 	switch {
-	case err == nil && isCSV:
-		response.Header().Set("Content-Type", "text/csv; charset=utf-8")
-		_, _ = response.Write(body)
 	case err == nil:
 		writeJSON(response, selectStatus(result), result)
 	case request.ContentLength == 0 || current != nil && current.isBodyRead:
@@ -101,9 +102,9 @@ func (g *gateway) handleCall(current *call, methods map[string]endpoint, respons
 	if target.required&mayWrite == 0 { // A write checks before it sends an order, and then reports its outcome.
 		err = cmp.Or(current.limits.checkRevocation(), err)
 	}
-	batch, isBatch := result.(*batchCall)
-	if isBatch && err == nil {
-		batch.streamResponse(response, request)
+	stream, isStream := result.(responseStream)
+	if isStream && err == nil {
+		stream.streamResponse(response, request)
 		result = nil
 	}
 	return result, err

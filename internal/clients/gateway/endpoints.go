@@ -66,7 +66,7 @@ func (g *gateway) listEndpoints() map[string]endpoint {
 		"GET /v1/receipts/{id}/proof":     {g.exportProof, mayRead, "ledger"},
 		"POST /v1/proofs/verify":          {g.verifyProof, mayRead, ""},
 		"GET /v1/warrants":                {g.findWarrant, mayAccessAllOwners, "number"},
-		"GET /v1/owners/{owner}/holdings": {g.listHoldings, mayRead, "ledger limit cursor suspect_first as_holder totals as_of format"},
+		"GET /v1/owners/{owner}/holdings": {g.listHoldings, mayRead, "ledger limit cursor suspect_first as_holder totals as_of format max_rows"},
 		"GET /v1/owners/{owner}/events":   {g.readFeed, mayRead, "ledger limit cursor wait as_holder"},
 
 		"GET /v1/network":                   {g.getNetwork, mayRead, ""},

@@ -401,6 +401,7 @@ paths:
         - {$ref: "#/components/parameters/AsHolder"}
         - {$ref: "#/components/parameters/AsOf"}
         - {$ref: "#/components/parameters/Format"}
+        - {name: max_rows, in: query, description: "With as_of, list only this many receipts. receipt_count and the totals cover all.", schema: {type: integer, minimum: 0}}
         - {name: suspect_first, in: query, description: "List tainted and disputed receipts first. The search reads all of a long list, and can return empty pages.", schema: {type: boolean, default: false}}
         - {$ref: "#/components/parameters/Totals"}
         - {$ref: "#/components/parameters/Ledger"}

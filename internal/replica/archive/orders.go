@@ -110,22 +110,38 @@ func rankDecision(event []byte, id receipt.OrderID) int {
 
 // FindSettlementHeights returns the height that settled each of orders, or 0.
 func FindSettlementHeights(store Store, orders []receipt.OrderID) ([]uint64, error) {
-	settlements := map[receipt.OrderID]uint64{}
-	err := visitOrderBlocks(store, orders, func(id receipt.OrderID) bool { return settlements[id] > 0 }, func(height uint64) error {
+	return findEventHeights(store, orders, message.EventSettled)
+}
+
+// FindRegistrationHeights returns the height at which this issuer has registered each of orders, or 0.
+func FindRegistrationHeights(store Store, orders []receipt.OrderID) ([]uint64, error) {
+	return findEventHeights(store, orders, message.EventRegistered)
+}
+
+func findEventHeights(store Store, orders []receipt.OrderID, kind message.EventKind) ([]uint64, error) {
+	heights := make(map[receipt.OrderID]uint64, len(orders))
+	for _, id := range orders {
+		heights[id] = 0
+	}
+	err := visitOrderBlocks(store, orders, func(id receipt.OrderID) bool { return heights[id] > 0 }, func(height uint64) error {
 		events, err := ReadEventList(store, height)
 		if err != nil {
 			return err
 		}
 		for _, event := range events.List {
-			if kind, id, _ := wire.PeekOutcome(event); kind == message.EventSettled {
-				settlements[id] = height
+			if message.EventKind(event[0]) != kind {
+				continue
+			}
+			id := wire.PeekOrderID(event)
+			if _, isListed := heights[id]; isListed {
+				heights[id] = height
 			}
 		}
 		return nil
 	})
 	results := make([]uint64, len(orders))
 	for index, order := range orders {
-		results[index] = settlements[order]
+		results[index] = heights[order]
 	}
 	return results, err
 }

@@ -24,7 +24,7 @@ const (
 	checkpointNameFormat = "%020d_%d_%d_%d"
 	// listedCheckpointCount bounds the damaged checkpoints that a statement skips before it replays the whole archive.
 	listedCheckpointCount = 8
-	concurrentPartReads   = 8
+	concurrentPartReads   = 12
 	// maxCheckpointParts bounds the requests that a forged name causes. It exceeds the parts of a state that fits in memory.
 	maxCheckpointParts = 1 << 14
 )
@@ -34,14 +34,16 @@ type Checkpoints struct {
 	archive *Archive
 	// localDirectory is empty for object storage, where no checkpoint is deleted.
 	localDirectory string
+	checkSpace     func() error
 }
 
 // GetCheckpoints returns the checkpoints in the bucket of a.
 func (a *Archive) GetCheckpoints() *Checkpoints { return &Checkpoints{archive: a} }
 
 // NewLocalCheckpoints is for a replica without object storage. config.Objects must be in directory, which the first write creates.
-func NewLocalCheckpoints(config Config, directory string) *Checkpoints {
-	return &Checkpoints{archive: New(config), localDirectory: directory}
+// No part is written while checkSpace fails.
+func NewLocalCheckpoints(config Config, directory string, checkSpace func() error) *Checkpoints {
+	return &Checkpoints{archive: New(config), localDirectory: directory, checkSpace: checkSpace}
 }
 
 func formatCheckpointName(checkpoint storagetypes.Checkpoint) string {
@@ -74,6 +76,11 @@ func (c *Checkpoints) prepareWrite() error {
 func (c *Checkpoints) WritePart(checkpoint storagetypes.Checkpoint, shards [][]byte) error {
 	if err := c.prepareWrite(); err != nil {
 		return err
+	}
+	if c.localDirectory != "" {
+		if err := c.checkSpace(); err != nil {
+			return errors.Join(err, c.deleteUnusable(0))
+		}
 	}
 	var content []byte
 	var description table
@@ -153,12 +160,16 @@ func (c *Checkpoints) ReadShard(checkpoint storagetypes.Checkpoint, shardIndex i
 	})
 	for partIndex := range checkpoint.PartCount {
 		reads.Go(func() error {
-			shard, err := c.readPartShard(formatCheckpointPartName(checkpoint, partIndex), shardIndex)
+			compressed, err := c.readPartShard(formatCheckpointPartName(checkpoint, partIndex), shardIndex)
 			if err != nil {
 				return err
 			}
 			visitMutex.Lock()
 			defer visitMutex.Unlock()
+			shard, err := s2.Decode(nil, compressed)
+			if err != nil {
+				return err
+			}
 			return visit(shard)
 		})
 	}
@@ -178,9 +189,5 @@ func (c *Checkpoints) readPartShard(name string, shardIndex int) ([]byte, error)
 	if shardIndex >= len(description.chunks) {
 		return nil, fmt.Errorf("%w: %s has %d shards, expected more than %d", errDamaged, name, len(description.chunks), shardIndex)
 	}
-	compressed, err := c.archive.readChunks(name, 0, description.chunks[shardIndex])
-	if err != nil {
-		return nil, err
-	}
-	return s2.Decode(nil, compressed)
+	return c.archive.readChunks(name, 0, description.chunks[shardIndex])
 }

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/tevora-clearing/tessera/api"
@@ -12,11 +13,15 @@ import (
 
 const (
 	// A checkpoint is due after this many bytes of blocks and events for each live receipt, and at least
-	// minCheckpointIntervalBytes. That keeps checkpoints below 1% of the archive; see journal/statements.md.
-	checkpointIntervalBytesPerReceipt = 24 << 10
+	// minCheckpointIntervalBytes. That keeps checkpoints below 1% of the written bytes; see journal/statements.md.
+	checkpointIntervalBytesPerReceipt = 6 << 10
 	minCheckpointIntervalBytes        = 8 << 20
 	// checkpointStepSlots is the number of table slots that a checkpoint scans between two blocks, in about a millisecond.
 	checkpointStepSlots = 4096
+	// A busy ledger waits busyCheckpointFactor times as long, and divides its steps by it.
+	busyCheckpointFactor = 4
+	// A ledger is busy after a second with this many bytes of blocks and events, which is a third of what 8 cores execute.
+	minBusyBytesPerSecond = 32 << 20
 	// minCheckpointPause follows each checkpoint, also one that has failed.
 	minCheckpointPause = time.Second
 	// checkpointRetryDivisor shortens the interval after a failure.
@@ -24,21 +29,50 @@ const (
 	intervalShareCount     = 1000
 )
 
+// loadMonitor tells the work for statements when to yield to orders.
+type loadMonitor struct {
+	periodStart clock.Instant
+	periodBytes int64
+	isBusy      atomic.Bool
+}
+
+func (m *loadMonitor) addBytes(now clock.Instant, sizeBytes int) {
+	m.periodBytes += int64(sizeBytes)
+	if period := now.Sub(m.periodStart); period >= time.Second {
+		m.isBusy.Store(float64(m.periodBytes) >= minBusyBytesPerSecond*period.Seconds())
+		m.periodStart, m.periodBytes = now, 0
+	}
+}
+
+func (m *loadMonitor) getCheckpointFactor() int64 {
+	if m.isBusy.Load() {
+		return busyCheckpointFactor
+	}
+	return 1
+}
+
 // checkpointSchedule decides when a replica scans its receipts for statements.
 type checkpointSchedule struct {
 	committedBytes, intervalBytes int64
 	isRunning                     bool
 	// firstIntervalShare, in units of 1/intervalShareCount, shortens the first interval after a start. It is
 	// uniformly distributed, so frequent restarts change neither the mean interval nor the bytes.
-	firstIntervalShare int64
-	nextStartAt        clock.Instant
+	firstIntervalShare       int64
+	nextStartAt              clock.Instant
+	storedCount, failedCount uint64
+}
+
+// CountCheckpoints returns how many checkpoints for statements have been stored, and how many have failed.
+func (s *Service) CountCheckpoints() (storedCount, failedCount uint64) {
+	return s.checkpoints.storedCount, s.checkpoints.failedCount
 }
 
 // RecordBlock starts a checkpoint if one is due after a committed block of sizeBytes, with its events.
 func (s *Service) RecordBlock(sizeBytes, receiptCount int) {
 	schedule := &s.checkpoints
 	schedule.committedBytes += int64(sizeBytes)
-	schedule.intervalBytes = max(minCheckpointIntervalBytes, checkpointIntervalBytesPerReceipt*int64(receiptCount))
+	s.load.addBytes(s.loop.Now(), sizeBytes)
+	schedule.intervalBytes = s.load.getCheckpointFactor() * max(minCheckpointIntervalBytes, checkpointIntervalBytesPerReceipt*int64(receiptCount))
 	if schedule.committedBytes >= schedule.intervalBytes-schedule.intervalBytes/intervalShareCount*schedule.firstIntervalShare {
 		s.maybeStartCheckpoint()
 	}
@@ -65,8 +99,10 @@ func (s *Service) scanCheckpointRange(writer *statement.CheckpointWriter, startS
 		writer = &statement.CheckpointWriter{Checkpoints: s.config.Checkpoints, Checkpoint: checkpoint, Outstanding: s.listOutstanding()}
 	}
 	var encoded []byte
-	isLastRange := s.config.Ledger.ScanReceiptRange(api.IDWindow{}, startSlot, startSlot+checkpointStepSlots, func(view *message.ReceiptView) {
-		encoded = (&api.Holding{State: view.State, OrderID: view.OrderID, Destination: view.MovedTo}).AppendTo(encoded)
+	endSlot := startSlot + uint64(checkpointStepSlots/s.load.getCheckpointFactor())
+	isLastRange := s.config.Ledger.ScanReceiptRange(api.IDWindow{}, startSlot, endSlot, func(view *message.ReceiptView) {
+		holding := statement.NewHolding(view)
+		encoded = holding.AppendTo(encoded)
 	})
 	point.AfterCommit(func(isCommitted bool) {
 		if !isCommitted {
@@ -87,7 +123,7 @@ func (s *Service) scanCheckpointRange(writer *statement.CheckpointWriter, startS
 				s.endCheckpoint(err == nil)
 				return
 			}
-			s.scanCheckpointRange(writer, startSlot+checkpointStepSlots)
+			s.scanCheckpointRange(writer, endSlot)
 		})
 	})
 }
@@ -95,7 +131,10 @@ func (s *Service) scanCheckpointRange(writer *statement.CheckpointWriter, startS
 func (s *Service) endCheckpoint(isStored bool) {
 	schedule := &s.checkpoints
 	schedule.isRunning, schedule.nextStartAt = false, s.loop.Now().Add(minCheckpointPause)
-	if !isStored {
-		schedule.committedBytes += schedule.intervalBytes - schedule.intervalBytes/checkpointRetryDivisor
+	if isStored {
+		schedule.storedCount++
+		return
 	}
+	schedule.failedCount++
+	schedule.committedBytes += schedule.intervalBytes - schedule.intervalBytes/checkpointRetryDivisor
 }

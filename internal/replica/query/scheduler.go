@@ -22,6 +22,9 @@ const (
 	// maxClientArchiveQueries those of one certificate.
 	maxArchiveQueries       = 32
 	maxClientArchiveQueries = 4
+	// maxReplays and maxClientReplays are those limits for costReplay.
+	maxReplays       = 3
+	maxClientReplays = 2
 	// After this much work of all certificates on the event loop, the rest waits for a
 	// later step, so that consensus runs first. Bulk work stops earlier.
 	maxStepWork     = 2 * burstWork
@@ -59,6 +62,7 @@ type account struct {
 	// Each class has its own queue, because each waits for something else.
 	queues          [costLimit][]job
 	backgroundCount int
+	replayCount     int
 	// isSearching limits costSearch to one slot, so that an auditor's searches cannot starve its feeds.
 	isSearching bool
 }
@@ -74,6 +78,7 @@ type scheduler struct {
 	rotation               []*account
 	waitingCount           int
 	backgroundCount        int
+	replayCount            int
 	stepWork, stepBulkWork time.Duration
 	// cancelable has the isCanceled of each job that waits or runs in the background.
 	cancelable map[session.Reply]*atomic.Bool
@@ -147,7 +152,7 @@ func (s *scheduler) canStart(requester *account, j *job) bool {
 }
 
 func (s *scheduler) hasSlot(requester *account, class cost) bool {
-	if class&costSearch != 0 && requester.isSearching {
+	if class&costSearch != 0 && requester.isSearching || class&costReplay != 0 && (s.replayCount == maxReplays || requester.replayCount == maxClientReplays) {
 		return false
 	}
 	return class&costArchive == 0 || (s.backgroundCount < maxArchiveQueries && requester.backgroundCount < maxClientArchiveQueries)
@@ -178,7 +183,14 @@ func (s *scheduler) runInBackground(to session.Reply, class cost, work func(), d
 	s.backgroundCount++
 	isSearch := class&costSearch != 0
 	requester.isSearching = requester.isSearching || isSearch
+	addReplays := func(count int) {
+		if class&costReplay != 0 {
+			s.replayCount, requester.replayCount = s.replayCount+count, requester.replayCount+count
+		}
+	}
+	addReplays(1)
 	s.loop.RunWithoutTables(work, func() {
+		addReplays(-1)
 		requester.backgroundCount--
 		s.backgroundCount--
 		requester.isSearching = requester.isSearching && !isSearch

@@ -14,6 +14,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/challenge"
 	"github.com/tevora-clearing/tessera/internal/replica/archive"
 	"github.com/tevora-clearing/tessera/internal/replica/channel"
+	"github.com/tevora-clearing/tessera/internal/replica/clock"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
@@ -73,6 +74,8 @@ type Config struct {
 	GetStatus func() api.StatusResult
 	// Checkpoints may be nil.
 	Checkpoints storagetypes.CheckpointStore
+	// Sleep, unless nil, pauses a background task.
+	Sleep func(time.Duration)
 	// ListPeerHeights is that of channel.State.
 	ListPeerHeights func() []uint64
 	// IsUpgradeRunning returns api.WarrantMigration.IsRunning.
@@ -89,18 +92,21 @@ type Service struct {
 	subscriptionTable
 
 	feedBlocks   *lru.Cache[uint64, *feedBlock]
-	statements   *lru.Cache[statement.Selector, []api.StatementPage]
-	checkpoints  checkpointSchedule
 	observations observationCache
 	keys         keysCache
+
+	statements         *statement.Pager
+	statementsExpireAt clock.Instant
+	checkpoints        checkpointSchedule
+	retirements        retirementScan
+	load               loadMonitor
 }
 
 // New returns an idle Service.
 func New(loop *eventloop.Loop, config Config) *Service {
-	feedBlocks, _ := lru.New[uint64, *feedBlock](feedCacheBlocks) // It fails only for a size below 1.
-	statements, _ := lru.New[statement.Selector, []api.StatementPage](statementCacheSize)
+	feedBlocks, _ := lru.New[uint64, *feedBlock](feedCacheBlocks)                                      // It fails only for a size below 1.
 	checkpoints := checkpointSchedule{firstIntervalShare: int64(loop.WallTime()) % intervalShareCount} // The microseconds serve as a random number.
-	return &Service{feedBlocks: feedBlocks, statements: statements, checkpoints: checkpoints, scheduler: scheduler{
+	return &Service{feedBlocks: feedBlocks, statements: statement.NewPager(), checkpoints: checkpoints, scheduler: scheduler{
 		loop: loop, config: &config, accounts: map[receipt.PublicKey]*account{}, cancelable: map[session.Reply]*atomic.Bool{},
 	}}
 }

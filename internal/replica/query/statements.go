@@ -2,6 +2,7 @@ package query
 
 import (
 	"errors"
+	"time"
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/replica/statement"
@@ -10,15 +11,34 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// statementCacheSize is the number of statements of several pages that stay in memory until their last page is read.
-const statementCacheSize = 4
+const (
+	// On a busy ledger a replay pauses this long for each byte that it has read, which leaves it about a tenth of a core.
+	busyPausePerByte = 100 * time.Nanosecond
+	minReplayPause   = 10 * time.Millisecond
+	// statementCacheTimeout ends the wait for a client's next page.
+	statementCacheTimeout = 2 * time.Minute
+)
 
 func (s *Service) handleCut(q request, query api.CutQuery) (response, error) {
 	ledger, committedHeight := s.loop.ID().Ledger, s.config.Engine.CommittedHeight()
 	if count := len(query.MaxTimes); count <= int(ledger) || count > label.MaxLedgers || query.MaxTimes[ledger] < 0 || query.MaxTimes[ledger] == receipt.Never {
 		return response{}, newError(api.ErrorCode_INVALID, "max_times has %d values, expected at most %d, with a time from 1970 on for ledger %d", count, label.MaxLedgers, ledger)
 	}
-	return newArchiveResponse(func() (api.CutResult, error) { return statement.FindCut(q.meter, ledger, committedHeight, query) }), nil
+	retired := s.config.Ledger.RetiredLedgers()
+	isComplete, isKnown := s.checkRetirements()
+	if !isKnown {
+		return response{}, newError(api.ErrorCode_UNAVAILABLE, "the replica is searching its registry for receipts that ledgers %v have stranded", retired)
+	}
+	precedesRetirement := !isComplete || !query.Retired.IsSubsetOf(retired)
+	for sender := range retired.All() {
+		_, appliedAt := s.config.Ledger.ChannelProgress(sender)
+		precedesRetirement = precedesRetirement || appliedAt > query.MaxTimes[ledger]
+	}
+	return newArchiveResponse(func() (api.CutResult, error) {
+		result, err := statement.FindCut(q.meter, ledger, committedHeight, query)
+		result.Retired, result.PrecedesRetirement = retired, result.PrecedesRetirement || precedesRetirement
+		return result, err
+	}), nil
 }
 
 // handleSettled needs no role: an order ID gives access to its outcome.
@@ -30,15 +50,14 @@ func (s *Service) handleSettled(q request, query api.SettledQuery) (response, er
 }
 
 func (s *Service) handlePastHoldings(q request, query api.StatementQuery) (response, error) {
-	selector := statement.Selector{Owner: query.Owner, AsHolder: query.AsHolder}
-	return newArchiveResponse(func() (api.StatementPage, error) { return s.readStatementPage(q, query, selector) }), s.checkHeight(query.Height)
+	return newArchiveResponse(s.prepareReplay(q, query, statement.Selector{Owner: query.Owner, AsHolder: query.AsHolder})), s.checkHeight(query.Height)
 }
 
 // handleStock starts a checkpoint if the blocks since the last one are pruned, so that the current stock stays available.
 func (s *Service) handleStock(q request, query api.StatementQuery) (response, error) {
-	isPruned := false
+	isPruned, readPage := false, s.prepareReplay(q, query, statement.Selector{IsStock: true})
 	result := newArchiveResponse(func() (api.StatementPage, error) {
-		page, err := s.readStatementPage(q, query, statement.Selector{IsStock: true})
+		page, err := readPage()
 		isPruned = errors.Is(err, storagetypes.ErrPruned)
 		return page, err
 	})
@@ -50,21 +69,33 @@ func (s *Service) handleStock(q request, query api.StatementQuery) (response, er
 	return result, s.checkHeight(query.Height)
 }
 
-// readStatementPage is safe on any thread.
-func (s *Service) readStatementPage(q request, query api.StatementQuery, selector statement.Selector) (_ api.StatementPage, err error) {
+// prepareReplay returns a function that is safe on any thread. The limits of costReplay and the pauses bound its work. The
+// certificate's budget cannot: it is charged afterwards, and would then refuse all archive queries of a gateway for minutes.
+func (s *Service) prepareReplay(q request, query api.StatementQuery, selector statement.Selector) func() (api.StatementPage, error) {
 	selector.Network, selector.Ledger, selector.Height, selector.Retired = s.config.Keyring.Network(), s.loop.ID().Ledger, query.Height, query.Retired
-	pages, isCached := s.statements.Get(selector)
-	if !isCached {
-		pages, err = statement.ComputePages(q.meter, s.config.Checkpoints, selector)
-		if err != nil {
-			return api.StatementPage{}, err
+	s.statementsExpireAt = s.loop.Now().Add(statementCacheTimeout)
+	var pause time.Duration
+	source := statement.Source{Store: q.meter, Checkpoints: s.config.Checkpoints, ReportProgress: func(sizeBytes int) {
+		if s.config.Sleep != nil && s.load.isBusy.Load() {
+			pause += time.Duration(sizeBytes) * busyPausePerByte
 		}
+		if pause >= minReplayPause && !q.meter.isCanceled.Load() {
+			s.config.Sleep(pause)
+			pause = 0
+		}
+	}}
+	return func() (api.StatementPage, error) {
+		defer func() { q.meter.work = min(q.meter.work, maxBulkDeficit/2) }()
+		return s.statements.ReadPage(source, selector, query.StartID)
 	}
-	page := pages[min(int(query.PageIndex), len(pages)-1)]
-	if page.IsLast {
-		s.statements.Remove(selector)
-	} else {
-		s.statements.Add(selector, pages)
+}
+
+// Sweep is scheduler.Sweep, and also frees the unfinished statements.
+func (s *Service) Sweep() {
+	s.scheduler.Sweep()
+	s.load.addBytes(s.loop.Now(), 0)
+	if s.statementsExpireAt != 0 && s.loop.Now() >= s.statementsExpireAt && s.replayCount == 0 {
+		s.statementsExpireAt = 0
+		s.statements.ClearCache()
 	}
-	return page, nil
 }

@@ -34,6 +34,8 @@ const (
 	costScan
 	// costSearch, with costArchive, proves statements from any number of blocks, which can take seconds.
 	costSearch
+	// costReplay, with costArchive, replays any number of blocks, in memory of its own.
+	costReplay
 	costLimit
 
 	costNone cost = 0
@@ -68,10 +70,10 @@ var definitions = map[string]definition{
 	api.QueryRetiredSteps:     {roleAny, costArchive, decodeJSON((*Service).handleRetiredSteps)},
 	api.QueryHoldings:         {roleOwner, costState | costTables | costScan, decodeJSON((*Service).handleHoldings)},
 	api.QueryFeed:             {roleOwner, costState | costArchive, decodeJSON((*Service).handleFeed)},
-	api.QueryCut:              {roleAny, costState | costArchive, decodeJSON((*Service).handleCut)},
+	api.QueryCut:              {roleAny, costState | costTables | costArchive, decodeJSON((*Service).handleCut)},
 	api.QuerySettled:          {roleAny, costState | costArchive, decodeJSON((*Service).handleSettled)},
-	api.QueryPastHoldings:     {roleOwner, costState | costArchive, decodeJSON((*Service).handlePastHoldings)},
-	api.QueryStock:            {roleOperator, costState | costArchive, decodeJSON((*Service).handleStock)},
+	api.QueryPastHoldings:     {roleOwner, costState | costArchive | costReplay, decodeJSON((*Service).handlePastHoldings)},
+	api.QueryStock:            {roleOperator, costState | costArchive | costReplay, decodeJSON((*Service).handleStock)},
 	api.QueryActivity:         {roleAny, costState | costArchive, (*Service).handleActivity},
 	api.QueryBacklog:          {roleOperator, costState | costTables | costScan, (*Service).handleBacklog},
 	api.QueryWarrantMigration: {roleOperator, costState | costTables, (*Service).handleWarrantMigration},

@@ -74,7 +74,7 @@ func (c Config) buildSigningConfig(genesis *proof.Manifest, self *identity.Repli
 }
 
 // openCheckpoints returns the checkpoints for statements. They are in remote or, if that is nil, in the data directory.
-func (c Config) openCheckpoints(remote *bucket.Archive, genesis *proof.Manifest, self *identity.Replica, logger *slog.Logger) (*bucket.Checkpoints, error) {
+func (c Config) openCheckpoints(remote *bucket.Archive, genesis *proof.Manifest, self *identity.Replica, logger *slog.Logger, checkSpace func() error) (*bucket.Checkpoints, error) {
 	if remote != nil {
 		return remote.GetCheckpoints(), nil
 	}
@@ -84,7 +84,7 @@ func (c Config) openCheckpoints(remote *bucket.Archive, genesis *proof.Manifest,
 	}
 	c.ArchiveURL, c.ArchiveCredentialsFile = (&url.URL{Scheme: "file", Path: directory}).String(), ""
 	config, err := c.buildSigningConfig(genesis, self, logger)
-	return bucket.NewLocalCheckpoints(config, directory), err
+	return bucket.NewLocalCheckpoints(config, directory, checkSpace), err
 }
 
 // openStore also returns the replica's bucket, or nil if it has none. The caller starts and closes that.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"math"
 
 	"golang.org/x/sys/unix"
@@ -47,4 +48,13 @@ func checkDiskReserve(stateBytes, freeBytes, totalBytes int64) error {
 		return diskguard.SpaceError{FreeBytes: freeBytes, ReserveBytes: reserveBytes}
 	}
 	return nil
+}
+
+// checkSpareSpace is checkDiskSpace with twice the reserve, for files that must never cause the shedding of orders.
+func checkSpareSpace(stateBytes int64, directory string) (shortage error) {
+	freeBytes, totalBytes, err := measureDiskSpace(directory)
+	if err == nil && checkDiskReserve(stateBytes, freeBytes/2, totalBytes) != nil {
+		shortage = fmt.Errorf("%s has %d free bytes, which is less than twice its reserve", directory, freeBytes)
+	}
+	return shortage
 }

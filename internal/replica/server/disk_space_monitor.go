@@ -4,6 +4,8 @@ import "sync/atomic"
 
 // diskSpaceMonitor keeps statfs off the event loop, because it blocks on a stalled volume.
 type diskSpaceMonitor struct {
+	// stateBytes is that of the last poll.
+	stateBytes atomic.Int64
 	checkSpace func(stateBytes int64, directory string) error
 	volumes    []*volumeStatus
 }
@@ -24,6 +26,7 @@ func newDiskSpaceMonitor(checkSpace func(stateBytes int64, directory string) err
 
 // pollShortage returns the result of the last checks, and starts one for each volume that has none running.
 func (m *diskSpaceMonitor) pollShortage(stateBytes int64) (shortage error) {
+	m.stateBytes.Store(stateBytes)
 	for _, volume := range m.volumes {
 		if last := volume.shortage.Load(); last != nil && shortage == nil {
 			shortage = *last

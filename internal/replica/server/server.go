@@ -22,6 +22,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/heapsize"
 	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/internal/common/signature"
+	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/internal/replica"
 	"github.com/tevora-clearing/tessera/internal/replica/bucket"
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
@@ -209,17 +210,21 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 		Marks: marks, Verifier: self.Keyring.Verifier(), Tables: table.Options{Overflow: spilled}, Logger: s.logger, Options: replica.DefaultOptions(),
 		VerifyAuditor: self.VerifyAuditor, Trace: s.trace,
 	}
-	replicaConfig.Checkpoints, err = config.openCheckpoints(remote, genesis, self, logger)
+	space := newDiskSpaceMonitor(checkDiskSpace, config.DataDirectory, config.getArchiveDirectory())
+	replicaConfig.Checkpoints, err = config.openCheckpoints(remote, genesis, self, logger, func() error {
+		return checkSpareSpace(space.stateBytes.Load(), config.DataDirectory)
+	})
 	if err != nil {
 		return err
 	}
+	replicaConfig.Sleep = func(duration time.Duration) { timing.Sleep(ctx, duration) }
 	clockFile := openClockFile(config.DataDirectory, s.logger)
 	defer clockFile.startSynchronizing()()
 	replicaConfig.ConfirmedTime = &clockFile.confirmedTime
 	replicaConfig.GetIdleCPURatio = s.tuner.GetIdleCPURatio
 	replicaConfig.Options.Detection.ReceiptMemoryBytes, replicaConfig.Options.MaxPendingBytes = memory.receiptBytes, memory.pendingBytes
 	replicaConfig.Options.RecentEventBytes = memory.recentEventBytes
-	replicaConfig.CheckStorage = newDiskSpaceMonitor(checkDiskSpace, config.DataDirectory, config.getArchiveDirectory()).pollShortage
+	replicaConfig.CheckStorage = space.pollShortage
 	replicaConfig.IsDiskCongested = func() bool { return disk.isCongested(time.Now()) }
 	_, _ = rand.Read(replicaConfig.Seed[:]) // crypto/rand.Read never returns an error.
 	s.machine, err = dependencies.NewReplica(replicaConfig, s, store, s.loop.readClock())

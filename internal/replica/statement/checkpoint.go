@@ -17,7 +17,7 @@ const (
 	ownerShardCount = 64
 	termsShardIndex = ownerShardCount
 	// maxPartBytes bounds the memory of a CheckpointWriter.
-	maxPartBytes = 32 << 20
+	maxPartBytes = 16 << 20
 )
 
 func selectOwnerShard(owner receipt.PublicKey) int { return int(owner[0]) % ownerShardCount }
@@ -96,16 +96,16 @@ func (w *CheckpointWriter) Finish(store archive.Store, endHeight uint64) error {
 }
 
 // loadLastCheckpoint returns the BaseHeight of the last intact checkpoint up to the query's height, or 0 without one.
-func (r *replay) loadLastCheckpoint(checkpoints storagetypes.CheckpointStore) (uint64, error) {
-	if checkpoints == nil {
+func (r *replay) loadLastCheckpoint() (uint64, error) {
+	if r.Checkpoints == nil {
 		return 0, nil
 	}
-	candidates, err := checkpoints.ListCheckpoints(r.Height)
+	candidates, err := r.Checkpoints.ListCheckpoints(r.Height)
 	if err != nil {
 		return 0, err
 	}
 	for _, checkpoint := range candidates {
-		if err := r.loadCheckpoint(checkpoints, checkpoint); !errors.Is(err, storagetypes.ErrCorrupt) {
+		if err := r.loadCheckpoint(checkpoint); !errors.Is(err, storagetypes.ErrCorrupt) {
 			return checkpoint.BaseHeight, err
 		}
 		r.clearState()
@@ -113,14 +113,11 @@ func (r *replay) loadLastCheckpoint(checkpoints storagetypes.CheckpointStore) (u
 	return 0, nil
 }
 
-func (r *replay) loadCheckpoint(checkpoints storagetypes.CheckpointStore, checkpoint storagetypes.Checkpoint) error {
-	r.store.PrefetchBlocks([]uint64{checkpoint.EndHeight})
-	encoded, err := checkpoints.ReadShard(checkpoint, r.getShardIndex(), func(shard []byte) error {
-		return api.VisitHoldings(shard, func(holding *api.Holding) {
-			if added := r.addState(&holding.State); added != nil && holding.IsOutgoing() {
-				r.markOutgoing(added, holding.OrderID, holding.Destination)
-			}
-		})
+func (r *replay) loadCheckpoint(checkpoint storagetypes.Checkpoint) error {
+	r.Store.PrefetchBlocks([]uint64{checkpoint.EndHeight})
+	encoded, err := r.Checkpoints.ReadShard(checkpoint, r.getShardIndex(), func(shard []byte) error {
+		defer r.ReportProgress(len(shard))
+		return api.VisitHoldings(shard, func(holding *api.Holding) { r.addHolding(*holding) })
 	})
 	if err != nil {
 		return err
@@ -129,7 +126,7 @@ func (r *replay) loadCheckpoint(checkpoints storagetypes.CheckpointStore, checkp
 	if err := json.Unmarshal(encoded, &metadata); err != nil {
 		return err
 	}
-	headerHash, err := readHeaderHash(r.store, checkpoint.EndHeight)
+	headerHash, err := readHeaderHash(r.Store, checkpoint.EndHeight)
 	if err == nil && headerHash != metadata.EndHeaderHash {
 		return fmt.Errorf("%w: the checkpoint at height %d is of another chain", storagetypes.ErrCorrupt, checkpoint.EndHeight)
 	}

@@ -83,10 +83,12 @@ func findFirstExcludedTime(store archive.Store, maxTimes []receipt.Timestamp, cu
 	return receipt.Never, nil
 }
 
+// precedesRetirement reports whether a block after height declares one of retired faulty, or reclaims receipts.
 func precedesRetirement(store archive.Store, height uint64, retired label.Set) (isFound bool, _ error) {
 	heights, err := store.FindHeightsFrom(indexkey.Retirements, height+1, 2*label.MaxLedgers) // Each ledger becomes faulty once.
+	reader := replay{Source: Source{Store: store, ReportProgress: func(int) {}}}
 	for index := 0; index < len(heights) && err == nil && !isFound; index++ {
-		err = visitEvents(store, heights[index], func(event *message.Event) error {
+		err = reader.visitEvents(heights[index], func(event *message.Event) error {
 			isFound = isFound || event.Kind == message.EventReclaimed || event.Kind == message.EventLedgerFaulty && retired.Contains(event.Ledger)
 			return nil
 		})
@@ -114,25 +116,4 @@ func ListSettled(store archive.Store, query api.SettledQuery) ([]bool, error) {
 		}
 	}
 	return isSettled, nil
-}
-
-// visitEvents reuses the Event.
-func visitEvents(store archive.Store, height uint64, visit func(*message.Event) error) error {
-	events, err := archive.ReadEventList(store, height)
-	if err != nil {
-		return err
-	}
-	var event message.Event
-	for _, encoded := range events.List {
-		if kind := message.EventKind(encoded[0]); kind == message.EventEndorsed || kind == message.EventRegistered {
-			continue // These are frequent, and change no state.
-		}
-		if _, err := event.DecodeAt(encoded, 0); err != nil {
-			return err
-		}
-		if err := visit(&event); err != nil {
-			return err
-		}
-	}
-	return nil
 }

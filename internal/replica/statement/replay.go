@@ -1,10 +1,7 @@
 package statement
 
 import (
-	"bytes"
-	"cmp"
 	"fmt"
-	"maps"
 	"math/big"
 	"slices"
 
@@ -19,12 +16,26 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-const (
-	// pageBytes is the size at which a page ends.
-	pageBytes = 1 << 20
-	// searchLimit is the number of heights of one search of the index.
-	searchLimit = 4096
-)
+// searchLimit is the number of heights of one search of the index.
+const searchLimit = 4096
+
+// Source is what a replay reads.
+type Source struct {
+	Store archive.Store
+	// Checkpoints may be nil. They change no result.
+	Checkpoints storagetypes.CheckpointStore
+	// ReportProgress gets the size of each block and shard, and may pause the replay.
+	ReportProgress func(sizeBytes int)
+}
+
+// NewHolding returns the live receipt of view, with which it shares memory. Its Upstream has all ledgers whose retirement could void it.
+func NewHolding(view *message.ReceiptView) api.Holding {
+	holding := api.Holding{State: view.State, OrderID: view.OrderID, Destination: view.MovedTo}
+	if backing := view.State.Backing; len(backing) == 1 {
+		holding.Upstream = view.Label.Ledgers().Subtract(label.NewSet(backing[0].Issuer, view.State.Controller))
+	}
+	return holding
+}
 
 // Selector describes one ledger's part of a statement.
 type Selector struct {
@@ -35,7 +46,7 @@ type Selector struct {
 	IsStock  bool
 	Owner    receipt.PublicKey
 	AsHolder bool
-	// Retired excludes the receipts that were exported to these ledgers, because no event records when a seal drops them.
+	// Retired excludes the receipts that were exported to these ledgers, because no event records when a seal drops them. See addStrandedShares.
 	Retired label.Set
 }
 
@@ -68,40 +79,42 @@ func (s *Selector) getIndexKey() uint64 {
 // replay applies blocks to the selected receipts. Applying a block that the checkpoint already reflects changes no final result.
 type replay struct {
 	Selector
-	store archive.Store
-	// holdings has several values for an ID only if all but one are forged.
-	holdings map[receipt.ID][]*api.Holding
-	// exports has the OUTGOING ones of holdings by order.
-	exports     map[receipt.OrderID]map[*api.Holding]bool
+	Source
+	holdingSet
 	outstanding map[string]*big.Int
 }
 
-// ComputePages returns at least one page. The result does not depend on checkpoints, which may be nil.
-func ComputePages(store archive.Store, checkpoints storagetypes.CheckpointStore, selector Selector) ([]api.StatementPage, error) {
-	r := &replay{Selector: selector, store: store}
+// computeWindow returns the holdings from startID on, for at most maxIDCount IDs.
+func computeWindow(source Source, selector Selector, startID receipt.ID, maxIDCount int) (*window, error) {
+	r := &replay{Selector: selector, Source: source, holdingSet: holdingSet{idRange: idRange{start: startID}, maxIDCount: maxIDCount}}
 	r.clearState()
-	baseHeight, err := r.loadLastCheckpoint(checkpoints)
+	baseHeight, err := r.loadLastCheckpoint()
 	if err == nil {
 		err = r.applyBlocksAfter(baseHeight)
+	}
+	if err == nil && !r.Retired.IsEmpty() {
+		err = r.addStrandedShares()
 	}
 	if err != nil {
 		return nil, err
 	}
-	return r.encodePages(), nil
+	return newWindow(&r.holdingSet, r.outstanding), nil
 }
 
 func (r *replay) clearState() {
-	r.holdings, r.exports, r.outstanding = map[receipt.ID][]*api.Holding{}, map[receipt.OrderID]map[*api.Holding]bool{}, map[string]*big.Int{}
+	r.holdingSet, r.outstanding = newHoldingSet(idRange{start: r.start}, r.maxIDCount), map[string]*big.Int{}
 }
 
-// applyBlocksAfter reads the blocks with the selector's index key. While an export is open it reads every
-// block, because a source has neither an event nor an owner's key for the destination's Settle.
+// needsEveryBlock reports whether a holding awaits its Settle or its endorsement, which have no owner's key.
+func (r *replay) needsEveryBlock() bool { return len(r.exports)+r.unendorsedCount > 0 }
+
+// applyBlocksAfter reads the blocks with the selector's index key, and others only while needsEveryBlock.
 func (r *replay) applyBlocksAfter(height uint64) error {
 	for height < r.Height {
 		indexed, endHeight, err := r.searchHeightsAfter(height)
-		for err == nil && height < endHeight && len(indexed)+len(r.exports) > 0 {
+		for err == nil && height < endHeight && (len(indexed) > 0 || r.needsEveryBlock()) {
 			height++
-			if len(r.exports) == 0 {
+			if !r.needsEveryBlock() {
 				height = indexed[0]
 			}
 			r.prefetchBlocks(height, indexed)
@@ -120,8 +133,8 @@ func (r *replay) applyBlocksAfter(height uint64) error {
 
 // searchHeightsAfter returns all indexed heights after height, up to endHeight.
 func (r *replay) searchHeightsAfter(height uint64) (indexed []uint64, endHeight uint64, err error) {
-	indexed, err = r.store.FindHeightsFrom(r.getIndexKey(), height+1, searchLimit)
-	if firstHeight, _ := r.store.FirstHeight(); firstHeight > height+1 {
+	indexed, err = r.Store.FindHeightsFrom(r.getIndexKey(), height+1, searchLimit)
+	if firstHeight, _ := r.Store.FirstHeight(); firstHeight > height+1 {
 		return nil, 0, fmt.Errorf("%w: the statement needs the blocks from height %d on, but the archive starts at %d", storagetypes.ErrPruned, height+1, firstHeight)
 	}
 	endHeight = r.Height
@@ -132,10 +145,10 @@ func (r *replay) searchHeightsAfter(height uint64) (indexed []uint64, endHeight 
 }
 
 func (r *replay) prefetchBlocks(height uint64, indexed []uint64) {
-	if len(r.exports) > 0 {
-		r.store.PrefetchBlocks([]uint64{height, min(height+prefetchCount, r.Height)})
+	if r.needsEveryBlock() {
+		r.Store.PrefetchBlocks([]uint64{height, min(height+prefetchCount, r.Height)})
 	}
-	r.store.PrefetchBlocks(indexed)
+	r.Store.PrefetchBlocks(indexed)
 }
 
 func (r *replay) applyBlock(height uint64) error {
@@ -144,11 +157,11 @@ func (r *replay) applyBlock(height uint64) error {
 			return err
 		}
 	}
-	return visitEvents(r.store, height, r.applyEvent)
+	return r.visitEvents(height, r.applyEvent)
 }
 
 func (r *replay) applySettleMessages(height uint64) error {
-	deliveries, err := archive.ReadDeliveries(r.store, height)
+	deliveries, err := archive.ReadDeliveries(r.Store, height)
 	var settle transition.Statement
 	for author, encoded := range archive.IterateMessages(deliveries, nil) {
 		if kind := wire.PeekKind(encoded); kind != message.KindSettleNotice && kind != message.KindSettle || settle.Parse(r.Network, author, encoded) != nil {
@@ -167,9 +180,17 @@ func (r *replay) applyEvent(event *message.Event) error {
 	switch event.Kind {
 	case message.EventExported:
 		for _, version := range event.Versions {
-			if holding := r.findActiveHolding(version); holding != nil {
-				r.markOutgoing(holding, event.ID, event.Ledger)
+			if holding := r.findHolding(version, isActive); holding != nil {
+				r.removeHolding(holding)
+				holding.OrderID, holding.Destination = event.ID, event.Ledger
+				r.insertUnlessDropped(holding)
 			}
+		}
+	case message.EventEndorsed:
+		if holding := r.findHolding(event.Versions[0], func(other *api.Holding) bool { return other.State.Backing.Issuers() == event.ConfirmedBy }); holding != nil {
+			r.removeHolding(holding)
+			holding.Upstream = holding.Upstream.Subtract(event.Ledgers)
+			r.insertHolding(holding)
 		}
 	case message.EventRedeemed:
 		return r.applyRedemption(&event.Receipts[0])
@@ -182,7 +203,7 @@ func (r *replay) applyEvent(event *message.Event) error {
 	}
 	for index := 0; event.Kind.CreatesStates() && index < len(event.Receipts); index++ {
 		state := &event.Receipts[index].State
-		r.addState(state)
+		r.addHolding(api.Holding{State: *state, Upstream: NewHolding(&event.Receipts[index]).Upstream})
 		if event.Kind == message.EventIssued {
 			r.addOutstanding(state, (*big.Int).Add)
 		}
@@ -192,7 +213,7 @@ func (r *replay) applyEvent(event *message.Event) error {
 
 func (r *replay) applyRedemption(view *message.ReceiptView) (err error) {
 	state := &view.State
-	if holding := r.findActiveHolding(message.ReceiptVersion{ID: state.ID, Version: state.Version}); holding != nil {
+	if holding := r.findHolding(message.ReceiptVersion{ID: state.ID, Version: state.Version}, isActive); holding != nil {
 		r.removeHolding(holding)
 	}
 	if r.IsStock && !view.HasState() {
@@ -206,9 +227,9 @@ func (r *replay) applyRedemption(view *message.ReceiptView) (err error) {
 
 // findCreatedState is for the redemptions of rules versions 0 to 3, whose events have no quantity.
 func (r *replay) findCreatedState(id receipt.ID, version uint64) (found *receipt.State, _ error) {
-	heights, err := r.store.FindHeights(indexkey.ForReceipt(id))
+	heights, err := r.Store.FindHeights(indexkey.ForReceipt(id))
 	for index := len(heights) - 1; index >= 0 && err == nil && found == nil; index-- {
-		err = visitEvents(r.store, heights[index], func(event *message.Event) error {
+		err = r.visitEvents(heights[index], func(event *message.Event) error {
 			for _, view := range event.Receipts {
 				if event.Kind.CreatesStates() && view.State.ID == id && view.State.Version == version && view.State.Backing.Issuers() == label.NewSet(r.Ledger) {
 					found = new(view.State.Clone())
@@ -233,77 +254,53 @@ func (r *replay) addOutstanding(state *receipt.State, operation func(result, a, 
 	operation(r.outstanding[state.Kind], r.outstanding[state.Kind], new(big.Int).SetUint64(state.Backing.Total()))
 }
 
-// addState replaces the earlier versions of state, whoever owns it. It returns nil unless it has added a holding.
-func (r *replay) addState(state *receipt.State) *api.Holding {
-	for _, holding := range r.holdings[state.ID] {
-		if holding.State.Kind == state.Kind && slices.Equal(holding.State.Backing, state.Backing) {
-			if holding.State.Version >= state.Version {
-				return nil
+// addHolding replaces the earlier versions of the receipt, whoever owns it. It retains no memory of holding.
+func (r *replay) addHolding(holding api.Holding) {
+	state := &holding.State
+	for _, other := range r.byID[state.ID] {
+		if other.State.Kind == state.Kind && slices.Equal(other.State.Backing, state.Backing) {
+			if other.State.Version >= state.Version {
+				return
 			}
-			r.removeHolding(holding)
+			r.removeHolding(other)
 			break
 		}
 	}
-	if !r.selectsState(state) {
-		return nil
+	if r.selectsState(state) && r.contains(state.ID) {
+		added := api.Holding{State: state.Clone(), OrderID: holding.OrderID, Destination: holding.Destination}
+		if !state.Backing.Issuers().Intersects(r.Retired) {
+			added.Upstream = holding.Upstream.Intersect(r.Retired)
+		}
+		r.insertUnlessDropped(&added)
 	}
-	added := &api.Holding{State: state.Clone()}
-	r.holdings[state.ID] = append(r.holdings[state.ID], added)
-	return added
 }
 
-func (r *replay) findActiveHolding(version message.ReceiptVersion) *api.Holding {
-	for _, holding := range r.holdings[version.ID] {
-		if holding.State.Version == version.Version && !holding.IsOutgoing() {
-			return holding
+func (r *replay) insertUnlessDropped(holding *api.Holding) {
+	if !holding.IsOutgoing() || !r.Retired.Contains(holding.Destination) {
+		r.insertHolding(holding)
+	}
+}
+
+func isActive(holding *api.Holding) bool { return !holding.IsOutgoing() }
+
+// visitEvents reuses the Event.
+func (r *replay) visitEvents(height uint64, visit func(*message.Event) error) error {
+	events, err := archive.ReadEventList(r.Store, height)
+	if err != nil {
+		return err
+	}
+	defer r.ReportProgress(len(events.Encoded))
+	var event message.Event
+	for _, encoded := range events.List {
+		if kind := message.EventKind(encoded[0]); kind == message.EventRegistered || kind == message.EventEndorsed && r.unendorsedCount == 0 {
+			continue // These are frequent, and change no holding.
+		}
+		if _, err := event.DecodeAt(encoded, 0); err != nil {
+			return err
+		}
+		if err := visit(&event); err != nil {
+			return err
 		}
 	}
 	return nil
-}
-
-func (r *replay) markOutgoing(holding *api.Holding, orderID receipt.OrderID, destination label.LedgerID) {
-	if r.Retired.Contains(destination) {
-		r.removeHolding(holding)
-		return
-	}
-	holding.OrderID, holding.Destination = orderID, destination
-	if r.exports[orderID] == nil {
-		r.exports[orderID] = map[*api.Holding]bool{}
-	}
-	r.exports[orderID][holding] = true
-}
-
-func (r *replay) removeHolding(holding *api.Holding) {
-	delete(r.exports[holding.OrderID], holding)
-	if len(r.exports[holding.OrderID]) == 0 {
-		delete(r.exports, holding.OrderID)
-	}
-	id := holding.State.ID
-	r.holdings[id] = slices.DeleteFunc(r.holdings[id], func(other *api.Holding) bool { return other == holding })
-	if len(r.holdings[id]) == 0 {
-		delete(r.holdings, id)
-	}
-}
-
-func (r *replay) encodePages() []api.StatementPage {
-	holdings := slices.Concat(slices.Collect(maps.Values(r.holdings))...)
-	slices.SortFunc(holdings, func(a, b *api.Holding) int {
-		if order := bytes.Compare(a.State.ID[:], b.State.ID[:]); order != 0 {
-			return order
-		}
-		return cmp.Compare(string(a.AppendTo(nil)), string(b.AppendTo(nil)))
-	})
-	pages := make([]api.StatementPage, 1)
-	if r.IsStock {
-		pages[0].Outstanding = r.outstanding
-	}
-	for _, holding := range holdings {
-		if len(pages[len(pages)-1].Holdings) >= pageBytes {
-			pages = append(pages, api.StatementPage{})
-		}
-		page := &pages[len(pages)-1]
-		page.Holdings = holding.AppendTo(page.Holdings)
-	}
-	pages[len(pages)-1].IsLast = true
-	return pages
 }

@@ -309,20 +309,35 @@ func TestStatementsOfReleasedNetworks(t *testing.T) {
 	}
 }
 
-func TestStatementOfSeveralPages(t *testing.T) {
+// The statement has several pages and two windows, and only a checkpoint of several parts has its receipts.
+func TestStatementOfLargeOwner(t *testing.T) {
 	t.Parallel()
-	user, _ := startDevnet(t, "--ledgers", "1")
-	holder, isIssued := user.newOwner(), map[receipt.ID]bool{}
-	for range 30 { // That is over 2 MiB of states.
+	user, network := startDevnet(t, "--ledgers", "2", "--retention-size", localArchiveSize)
+	holder, isIssued := user.newOwner(), map[string]bool{}
+	for range 270 {
 		for _, view := range holder.issueReceipts(0, 1000) {
-			isIssued[view.State.ID] = true
+			isIssued[view.State.ID.String()] = true
 		}
 	}
-	statement, err := holder.sdk.GetHoldingsStatement(newContext(t), client.Owner{PublicKey: holder.signer.PublicKey()}, label.NewSet(0), time.Now())
-	requireNoError(t, err)
-	requireDeepEqual(t, "receipt count", len(statement.Holdings), len(isIssued))
-	for _, holding := range statement.Holdings {
-		delete(isIssued, holding.State.ID)
+	(&bucketNetwork{owner: user.newOwner(), Network: network}).evictSamples()
+	waitUntil(t, func() error { // This makes each replica take a checkpoint.
+		for index := range uint8(proof.ReplicaCount) {
+			query := fmt.Appendf(nil, `{"height":%d}`, network.GetStatus(newContext(t))[0].Height)
+			if _, err := holder.sdk.QueryReplica(newContext(t), proof.ReplicaID{Index: index}, api.QueryStock, query); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if paths := listCheckpointFiles(t, network, 0, "checkpoint-parts"); !slices.ContainsFunc(paths, func(path string) bool { return strings.HasSuffix(path, ".1") }) {
+		t.Fatalf("the checkpoints have the parts %q, expected several of one", paths)
+	}
+	path := fmt.Sprintf("/v1/owners/%s/holdings?format=csv", receipt.PublicKey(holder.signer.PublicKey()).Address())
+	rows := strings.Split(strings.TrimSpace(user.startGatewayProcess().sendRequest(t, path, "")), "\n")[1:]
+	requireDeepEqual(t, "row count", len(rows), len(isIssued))
+	for _, row := range rows {
+		id, _, _ := strings.Cut(strings.TrimPrefix(row, "'"), ",")
+		delete(isIssued, id)
 	}
 	requireDeepEqual(t, "count of unlisted receipts", len(isIssued), 0)
 }

@@ -68,9 +68,9 @@ function createReceiptCells(receipt) {
 export async function loadHoldingsStatement(owner, time) {
   const [segments, parameters] = [["owners", owner, "holdings"], buildParameters(time || String(Date.now() - 1000))];
   /** @type {HoldingsStatement} */
-  const statement = await fetchResource(segments, parameters);
+  const statement = await fetchResource(segments, { ...parameters, max_rows: String(MAX_ROW_COUNT) });
   const unlisted = listRemainingLedgers().filter((ledger) => !statement.ledgers.includes(ledger));
-  const rows = statement.receipts.slice(0, MAX_ROW_COUNT);
+  const rows = statement.receipts;
   const render = () => [
     createElement("h1", {}, `Statement of ${formatOwner(owner)}`, createBadge(formatReceiptCount(statement.receipt_count))),
     createHint(createLink("holdings", owner, "Show what it holds now")),

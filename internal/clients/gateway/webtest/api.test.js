@@ -156,6 +156,9 @@ test("statements follow the limits of a token", async (context) => {
   assert.equal((await callApi("listHoldings", { parameters: { owner, as_of }, profile })).receipt_count, 0);
   const later = await callApi("listHoldings", { parameters: { owner, as_of: new Date().toISOString() }, profile });
   assert.equal(later.receipts[0].quantity, "1000000000");
+  const totals = await callApi("listHoldings", { parameters: { owner, as_of: later.as_of, max_rows: "0" }, profile });
+  assert.deepEqual([totals.receipts, totals.receipt_count], [[], 1]);
+  await callApi("listHoldings", { parameters: { owner, as_of, max_rows: "-1" }, profile, status: 400 });
 });
 
 /**
