@@ -78,6 +78,8 @@ type Holding struct {
 	Destination label.LedgerID
 	// Upstream has the retired ledgers in the label, if the receipt has one issuer, which remains. A retirement can have voided such a copy.
 	Upstream label.Set
+	// IsUnverified is not encoded. A client sets it for cash that has not moved since, and is now unconfirmed, disputed or tainted.
+	IsUnverified bool
 }
 
 // The flags of an encoded Holding.

@@ -147,10 +147,10 @@ func (r *StatementReader) readPage(ctx context.Context, ledger label.LedgerID, s
 		return statementPage{}, fmt.Errorf("%w: the statement's page from ID %v is malformed, or has a receipt of another owner or ledger", ErrDishonestLedger, startID)
 	}
 	r.removeSettled(ctx, &page)
-	err = r.removeVoidCopies(ctx, ledger, &page)
 	for index := range page.holdings {
 		r.client.GetManifestFor(ctx, page.holdings[index].State) // The caller needs the units.
 	}
+	err = r.checkCurrentViews(ctx, ledger, &page)
 	return page, err
 }
 

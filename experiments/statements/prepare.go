@@ -18,6 +18,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/tevora-clearing/tessera/internal/benchmark/loadgen"
 	"github.com/tevora-clearing/tessera/internal/benchmark/workload"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/internal/testkit/s3test"
@@ -28,7 +29,9 @@ const (
 	// The samples are evenly spaced over the load.
 	sampleCount = 7
 	// samplePause is inserted into the trace's schedule at each sample.
-	samplePause = 2 * time.Second
+	samplePause = 3 * time.Second
+	// fillerCount reads push the transfers before a sample out of the load generator's lookahead.
+	fillerCount = loadgen.LookaheadCount + 1024
 )
 
 func prepareNetwork(ctx context.Context) error {
@@ -51,11 +54,13 @@ func prepareNetwork(ctx context.Context) error {
 		return err
 	}
 	network := preparedNetwork{RequestCountURL: counter.URL}
-	if network.Samples, err = runLoad(ctx); err != nil {
+	network.Samples, err = runLoad(ctx)
+	if err != nil {
 		return err
 	}
 	timing.Sleep(ctx, 20*time.Second) // The last files leave the disks.
-	if network.Owners, err = findOwners(); err != nil {
+	network.Owners, err = findOwners()
+	if err != nil {
 		return err
 	}
 	encoded, err := json.Marshal(network)
@@ -83,7 +88,7 @@ func runLoad(ctx context.Context) ([]sample, error) {
 		defer cancel()
 		for lines := bufio.NewScanner(progress); lines.Scan(); {
 			var count int64
-			if _, err := fmt.Sscanf(lines.Text(), "load: %d", &count); err == nil {
+			if _, err := fmt.Sscanf(lines.Text(), "load: %d operations finished (+0), 0 running", &count); err == nil {
 				finishedCount.Store(count)
 			}
 			fmt.Fprintln(os.Stderr, lines.Text())
@@ -150,7 +155,10 @@ func copyTrace(destination io.Writer, trace *workload.Reader, waitForTransfers f
 			continue
 		}
 		if len(samples) < sampleCount && timedCount == int64(*transferCount*(len(samples)+1)/(sampleCount+1)) {
-			if err := errors.Join(output.Flush(), waitForTransfers(timedCount)); err != nil {
+			for index := range fillerCount {
+				fmt.Fprintf(output, `{"op":"read","receipt":%d,"at_us":%d}`+"\n", index%*receiptCount, line.AtMicroseconds+int64(len(samples))*samplePause.Microseconds())
+			}
+			if err := errors.Join(output.Flush(), waitForTransfers(timedCount+fillerCount*int64(len(samples)))); err != nil {
 				return nil, err
 			}
 			samples = append(samples, replay.takeSample())

@@ -24,9 +24,9 @@ func formatLedgerCells(manifest *proof.Manifest, ledger label.LedgerID) (number,
 	return strconv.Itoa(int(ledger)), EscapeCell(manifest.Ledgers[ledger].Operator)
 }
 
-// describeUnit names what the quantities of kind, a result of GetDisplayKind, count: "mg" or "0.01 USD".
+// describeUnit names what the quantities of kind, a result of GetBalanceKind, count: "mg" or "0.01 USD".
 func describeUnit(manifest *proof.Manifest, kind string) string {
-	if manifest.GetKind(kind) == nil && !manifest.IsMetal(kind) {
+	if manifest.GetAmount(kind, 1) == "" && !manifest.IsMetal(kind) {
 		return "unknown"
 	}
 	return strings.TrimPrefix(manifest.FormatQuantity(kind, 1), "1 ")

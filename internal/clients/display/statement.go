@@ -90,18 +90,18 @@ func NewHoldingsStream(ctx context.Context, c *client.Client, reader *client.Sta
 
 // IterateParts yields the holdings of each part, and their JSON forms.
 func (s *HoldingsStream) IterateParts(yield func([]api.Holding, []StatementReceipt) bool) {
-	views := []*message.ReceiptView{{}}
+	views := []*message.ReceiptView{{Status: message.StatusActive}}
 	for holdings := range s.parts {
 		manifest, receipts := s.client.Manifest(), make([]StatementReceipt, len(holdings))
 		for index := range holdings {
 			holding, listed := &holdings[index], &receipts[index]
-			*listed = newStatementReceipt(manifest, holding)
+			views[0].State, views[0].Confirmed = holding.State, !holding.IsUnverified
+			*listed = newStatementReceipt(manifest, holding, manifest.GetBalanceKind(views[0]))
 			if index > 0 && listed.Owner == receipts[index-1].Owner { // Encoding an address is costly.
 				listed.OwnerAddress = receipts[index-1].OwnerAddress
 			} else {
 				listed.OwnerAddress = listed.Owner.Address().String()
 			}
-			views[0].State = holding.State
 			s.sums.AddReceipts(manifest, views)
 		}
 		s.receiptCount += len(holdings)
@@ -140,10 +140,10 @@ func (s *HoldingsStream) WriteJSON(output io.Writer, maxRowCount int) error {
 	return err
 }
 
-func newStatementReceipt(manifest *proof.Manifest, holding *api.Holding) StatementReceipt {
+func newStatementReceipt(manifest *proof.Manifest, holding *api.Holding, kind string) StatementReceipt {
 	state := &holding.State
 	result := StatementReceipt{
-		ID: state.ID, Version: state.Version, Kind: manifest.GetDisplayKind(state), Quantity: state.Backing.Total(), Backing: state.Backing, Owner: state.Owner,
+		ID: state.ID, Version: state.Version, Kind: kind, Quantity: state.Backing.Total(), Backing: state.Backing, Owner: state.Owner,
 		Controller: state.Controller, Status: message.StatusActive.String(), Terms: termsform.NewTerms(state.Terms),
 	}
 	result.Amount = manifest.GetAmount(result.Kind, result.Quantity)

@@ -144,7 +144,8 @@ func (r *replay) decideShares(undecided map[uint64]*api.Holding, heights []uint6
 func (r *replay) listStrandingOrders(undecided map[uint64]*api.Holding, height uint64) (orders []strandingOrder, _ error) {
 	addOrders := func(order strandingOrder, keys []uint64) {
 		for _, key := range keys {
-			if order.holding = undecided[key]; order.holding != nil && r.Retired.Contains(order.destination) {
+			order.holding = undecided[key]
+			if order.holding != nil && r.Retired.Contains(order.destination) {
 				orders = append(orders, order)
 			}
 		}

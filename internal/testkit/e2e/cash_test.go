@@ -62,6 +62,12 @@ func TestCash(t *testing.T) {
 	}
 	testCashTradeFile(user, post)
 	requireContains(t, user.runCommand("reconcile"), "0.00 USD")
+
+	owner := user.newCashOwner("7", "0", "1")
+	user.runCommand("evidence", "declare", "1", "--reason", "test", "--yes")
+	statement := user.runCommand("holdings", "--owner", owner, "--format", "csv")
+	requireContains(t, statement, ",USD,700,0.01 USD,7.00,")
+	requireContains(t, statement, ",unverified:USD,700,0.01 unverified USD,7.00,")
 	for expected, arguments := range map[string][]string{
 		`"difference_amount":"0.00"`: {"reconcile"}, `"amount":"999.99"`: {"exposure", "0"}, `"locked_amount":"0.00"`: {"stock"},
 	} {

@@ -33,7 +33,8 @@ func (m *statementModel) readShares(asOf time.Time, retired label.LedgerID) (_ m
 	for _, signer := range m.signers {
 		statement, err := m.sdk.GetHoldingsStatement(newContext(m.t), client.Owner{PublicKey: signer.PublicKey()}, m.sdk.ListLedgers(newContext(m.t)), asOf)
 		requireNoError(m.t, err)
-		if isMissing = len(statement.Missing) > 0; isMissing {
+		isMissing = len(statement.Missing) > 0
+		if isMissing {
 			requireMissing(m.t, statement.StatementScope, retired, client.MissingRetired)
 		}
 		for _, holding := range statement.Holdings {
