@@ -89,12 +89,15 @@ func (o *Outcome) ListRegistrationProofs() []proof.EventProof {
 	return proofs
 }
 
-func (o *certifiedEvent) buildProof() proof.EventProof {
+func (o *certifiedEvent) buildProof() proof.EventProof { return o.buildProofIn(nil) }
+
+// buildProofIn appends the path to hashes, which must be empty.
+func (o *certifiedEvent) buildProofIn(hashes []proof.Hash) proof.EventProof {
 	if o.certified == nil {
 		return proof.EventProof{}
 	}
 	path := proof.MerklePath{Index: int(o.eventIndex), LeafCount: int(o.eventCount)}
-	path.Hashes = slices.Grow(path.Hashes, len(o.path)/len(proof.Hash{}))
+	path.Hashes = slices.Grow(hashes, len(o.path)/len(proof.Hash{}))
 	for hash := range slices.Chunk(o.path, len(proof.Hash{})) {
 		path.Hashes = append(path.Hashes, proof.Hash(hash))
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/message"
@@ -28,8 +29,23 @@ func (c *Client) EncodeOutcome(outcome *Outcome) []byte {
 	if !outcome.IsRecorded() {
 		return []byte{byte(status), byte(outcome.Reason)}
 	}
-	return encodeRecordedOutcome(status, outcome.Reason, c.encodeEventProof(&outcome.certifiedEvent), c.encodeRegistrations(outcome))
+	scratch := proofScratchPool.Get().(*proofScratch)
+	defer proofScratchPool.Put(scratch)
+	scratch.proofs = codec.Resize(scratch.proofs, 1+len(outcome.registrations))
+	for index := range scratch.proofs {
+		event := &outcome.certifiedEvent
+		if index > 0 {
+			event = &outcome.registrations[index-1]
+		}
+		scratch.proofs[index] = c.appendEventProof(scratch.proofs[index].EventProof[:0], event)
+	}
+	return encodeRecordedOutcome(status, outcome.Reason, scratch.proofs[0], scratch.proofs[1:])
 }
+
+// proofScratch holds the decision's proof, and then those of the registrations.
+type proofScratch struct{ proofs []encodedEventProof }
+
+var proofScratchPool = sync.Pool{New: func() any { return new(proofScratch) }}
 
 func (c *Client) encodeRegistrations(outcome *Outcome) (encoded []encodedEventProof) {
 	for index := range outcome.registrations {

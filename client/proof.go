@@ -75,7 +75,13 @@ func (c *Client) newProofFile(format string, outcome *Outcome) proofFile {
 
 func (c *Client) encodeEventProof(event *certifiedEvent) encodedEventProof {
 	const certifiedHeaderBytes = 512 // This only sizes the buffer.
-	eventProof, buffer := event.buildProof(), make([]byte, 0, certifiedHeaderBytes+len(event.event)+len(event.path))
+	return c.appendEventProof(make([]byte, 0, certifiedHeaderBytes+len(event.event)+len(event.path)), event)
+}
+
+// appendEventProof is encodeEventProof with an empty buffer for the result's EventProof.
+func (c *Client) appendEventProof(buffer []byte, event *certifiedEvent) encodedEventProof {
+	const typicalPathLength = 16
+	eventProof := event.buildProofIn(make([]proof.Hash, 0, typicalPathLength))
 	return encodedEventProof{c.keyring.EncodeEpochChain(eventProof.Certified.Header.Ledger), eventProof.AppendTo(buffer)}
 }
 

@@ -91,7 +91,7 @@ func (c *call) buildRoutableRequest(ctx context.Context, operation wallet.Operat
 		defer memory.releaseBytes()
 		buildContext = listing.WithReservation(ctx, memory.reserveListedReceipts)
 	}
-	signed, err := operation.BuildRequest(buildContext, c.wallet)
+	signed, err := c.wallet.BuildRequest(buildContext, operation)
 	if err != nil {
 		return nil, err
 	}

@@ -67,6 +67,11 @@ func (s *settler) awaitSave(ctx context.Context, request *client.Request, outcom
 	if storeError == nil {
 		return outcome
 	}
+	return s.awaitProofFile(ctx, request, outcome, isStored, storeError)
+}
+
+// awaitProofFile continues awaitSave after a storeError.
+func (s *settler) awaitProofFile(ctx context.Context, request *client.Request, outcome client.Outcome, isStored bool, storeError error) client.Outcome {
 	waitContext, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
 	defer context.AfterFunc(ctx, func() {

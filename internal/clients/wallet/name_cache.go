@@ -29,6 +29,26 @@ type resolvedName struct {
 	publicKey receipt.PublicKey
 	// files has the key and the contact and, if both are absent, the remote key and the account.
 	files []fileVersion
+	// checkedAt is the start of a check that found files unchanged, or 0.
+	checkedAt atomic.Int64
+}
+
+// clockOrigin makes the times of checks monotonic.
+var clockOrigin = time.Now()
+
+func readClock() int64 { return int64(time.Since(clockOrigin)) }
+
+// isCurrent reports whether the files were unchanged at some time after since. Concurrent callers share a check.
+func (n *resolvedName) isCurrent(since int64) bool {
+	if n.checkedAt.Load() > since {
+		return true
+	}
+	startTime := readClock()
+	if slices.ContainsFunc(n.files, func(file fileVersion) bool { return !file.isCurrent() }) {
+		return false
+	}
+	n.checkedAt.Store(startTime) // A race can only leave an earlier time.
+	return true
 }
 
 // fileVersion has a nil info if the file is absent or unreadable.
@@ -50,14 +70,11 @@ func (v *fileVersion) isCurrent() bool {
 	return err == nil && os.SameFile(info, v.info) && info.ModTime().Equal(v.info.ModTime())
 }
 
-// findName returns the result of resolveName, unless the files of name have changed since.
-func (c *nameCache) findName(name string) (_ receipt.PublicKey, isCached bool) {
+// findName returns the last result of resolveName, whose files may have changed since, or nil.
+func (c *nameCache) findName(name string) *resolvedName {
 	entry, _ := c.names.Load(name)
-	cached, isCached := entry.(*resolvedName)
-	if !isCached || slices.ContainsFunc(cached.files, func(file fileVersion) bool { return !file.isCurrent() }) {
-		return receipt.PublicKey{}, false
-	}
-	return cached.publicKey, true
+	cached, _ := entry.(*resolvedName)
+	return cached
 }
 
 // resolveName calls load, and keeps its result for findName.
@@ -72,7 +89,9 @@ func (c *nameCache) resolveName(profile identity.Profile, name string, load func
 	})
 	publicKey, err := load(name)
 	if err == nil && isStable {
-		c.names.Store(name, &resolvedName{publicKey, files})
+		c.names.Store(name, &resolvedName{publicKey: publicKey, files: files})
+	} else {
+		c.names.Delete(name)
 	}
 	return publicKey, err
 }

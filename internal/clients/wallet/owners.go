@@ -67,8 +67,8 @@ func (w *Wallet) parseCurrentOwner(text string) (receipt.PublicKey, error) {
 	if isFound {
 		return parsed, nil
 	}
-	if publicKey, isCached := w.getKeyCache().names.findName(text); isCached {
-		return publicKey, nil
+	if cached := w.getKeyCache().names.findName(text); cached != nil && w.acceptName(cached) {
+		return cached.publicKey, nil
 	}
 	address, addressError := receipt.ParseAddress(text)
 	if addressError == nil {

@@ -36,6 +36,8 @@ type Wallet struct {
 	allowedSigners map[receipt.PublicKey]bool
 	// parsedOwners is set by FreezeOwners. It maps the valid arguments of ParseOwner to their results.
 	parsedOwners *sync.Map
+	// deferredNames is set within BuildRequest.
+	deferredNames *deferredNames
 }
 
 func (w *Wallet) getKeyCache() *keyCache {

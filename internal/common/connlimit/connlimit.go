@@ -26,17 +26,27 @@ type Pool struct {
 	// gracePeriod is the age below which Add does not evict a connection, but waits.
 	gracePeriod time.Duration
 
-	mutex      sync.Mutex
-	members    list.List // of *member, oldest first
-	elements   map[net.Conn]*list.Element
-	hostCounts map[string]int
+	mutex    sync.Mutex
+	members  list.List // of *member, oldest first
+	elements map[net.Conn]*list.Element
+	hosts    map[string]*host
+	// exemptCount is the number of members with isExempt.
+	exemptCount int
 }
 
 type member struct {
 	connection net.Conn
-	host       string
+	host       *host
 	isActive   bool
-	addedAt    time.Time
+	// isExempt members neither count toward the capacity nor are evicted.
+	isExempt bool
+	addedAt  time.Time
+}
+
+// host counts the members from one address, and those of them with isExempt.
+type host struct {
+	address                  string
+	memberCount, exemptCount int
 }
 
 // LimitByDescriptors returns maxCount, or 1/divisor of the process's file descriptors if that is less.
@@ -50,7 +60,7 @@ func LimitByDescriptors(maxCount int, divisor uint64) int {
 
 // NewPool returns a Pool for maxCount connections, or fewer if the process has few file descriptors.
 func NewPool(maxCount int) *Pool {
-	return &Pool{capacity: LimitByDescriptors(maxCount, descriptorLimitDivisor), elements: map[net.Conn]*list.Element{}, hostCounts: map[string]int{}}
+	return &Pool{capacity: LimitByDescriptors(maxCount, descriptorLimitDivisor), elements: map[net.Conn]*list.Element{}, hosts: map[string]*host{}}
 }
 
 // NewAPIPool is NewPool for TrackIdleHTTPState. A burst of connections waits in the kernel's backlog, because
@@ -72,7 +82,7 @@ func (p *Pool) Add(connection net.Conn) {
 // tryMakeRoom returns false if the connection to evict is in its grace period.
 func (p *Pool) tryMakeRoom() bool {
 	p.mutex.Lock()
-	if p.members.Len() < p.capacity {
+	if p.members.Len()-p.exemptCount < p.capacity {
 		p.mutex.Unlock()
 		return true
 	}
@@ -87,11 +97,14 @@ func (p *Pool) tryMakeRoom() bool {
 }
 
 func (p *Pool) addMember(connection net.Conn) {
-	host, _, _ := net.SplitHostPort(connection.RemoteAddr().String()) // Addresses without a port count as one host.
+	address, _, _ := net.SplitHostPort(connection.RemoteAddr().String()) // Addresses without a port count as one host.
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.elements[connection] = p.members.PushBack(&member{connection: connection, host: host, addedAt: time.Now()})
-	p.hostCounts[host]++
+	if p.hosts[address] == nil {
+		p.hosts[address] = &host{address: address}
+	}
+	p.hosts[address].memberCount++
+	p.elements[connection] = p.members.PushBack(&member{connection: connection, host: p.hosts[address], addedAt: time.Now()})
 }
 
 // SetActive records whether connection is in a TLS handshake or a request.
@@ -125,25 +138,55 @@ func (p *Pool) TrackHTTPState(connection net.Conn, state http.ConnState) {
 // TrackIdleHTTPState is TrackHTTPState for a server that bounds its requests itself.
 // It never closes a connection during a request.
 func (p *Pool) TrackIdleHTTPState(connection net.Conn, state http.ConnState) {
-	p.Remove(connection)
 	switch state {
-	case http.StateNew:
-		p.Add(connection)
+	case http.StateActive:
+		p.updateMember(connection, true)
 	case http.StateIdle: // It takes no further descriptor, so it evicts nothing.
-		p.addMember(connection)
+		if !p.updateMember(connection, false) {
+			p.addMember(connection)
+		}
 	default:
+		p.TrackHTTPState(connection, state)
 	}
+}
+
+// updateMember has the effect of Remove if isExempt, and otherwise that of addMember, without their allocations.
+func (p *Pool) updateMember(connection net.Conn, isExempt bool) (isMember bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	element := p.elements[connection]
+	if element == nil {
+		return false
+	}
+	changed := element.Value.(*member)
+	p.setExempt(changed, isExempt)
+	if !isExempt {
+		changed.addedAt = time.Now()
+		p.members.MoveToBack(element)
+	}
+	return true
+}
+
+func (p *Pool) setExempt(changed *member, isExempt bool) {
+	if changed.isExempt == isExempt {
+		return
+	}
+	difference := -1
+	if isExempt {
+		difference = 1
+	}
+	changed.isExempt, changed.host.exemptCount, p.exemptCount = isExempt, changed.host.exemptCount+difference, p.exemptCount+difference
 }
 
 // selectEviction takes the host with the most connections, so that a flood
 // displaces only itself. It returns the oldest of that host's idle connections or of
 // its active ones, whichever are more, so that neither kind displaces the other.
 func (p *Pool) selectEviction() *member {
-	var busiestHost string
+	var busiestHost *host
 	maxCount, activeCount := 0, 0
 	for element := p.members.Front(); element != nil; element = element.Next() {
 		candidate := element.Value.(*member)
-		if count := p.hostCounts[candidate.host]; count > maxCount {
+		if count := candidate.host.memberCount - candidate.host.exemptCount; count > maxCount {
 			busiestHost, maxCount, activeCount = candidate.host, count, 0
 		}
 		if candidate.isActive && candidate.host == busiestHost {
@@ -153,7 +196,7 @@ func (p *Pool) selectEviction() *member {
 	evictsActive := 2*activeCount > maxCount
 	for element := p.members.Front(); ; element = element.Next() {
 		candidate := element.Value.(*member)
-		if candidate.host == busiestHost && candidate.isActive == evictsActive {
+		if candidate.host == busiestHost && candidate.isActive == evictsActive && !candidate.isExempt {
 			return candidate
 		}
 	}
@@ -166,8 +209,9 @@ func (p *Pool) removeMember(connection net.Conn) {
 	}
 	delete(p.elements, connection)
 	removed := p.members.Remove(element).(*member)
-	p.hostCounts[removed.host]--
-	if p.hostCounts[removed.host] == 0 {
-		delete(p.hostCounts, removed.host)
+	p.setExempt(removed, false)
+	removed.host.memberCount--
+	if removed.host.memberCount == 0 {
+		delete(p.hosts, removed.host.address)
 	}
 }
