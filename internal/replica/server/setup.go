@@ -97,10 +97,11 @@ func (c Config) StorageOptions(genesis *proof.Manifest) storage.Options {
 	}
 }
 
-// A saturated machine leaves up to maxDeferredLogBytes of log unencoded, which is minutes of the highest rate, and at most this fraction of its free space.
+// A replica on a saturated machine leaves up to maxDeferredLogBytes of log unencoded, which is minutes of the
+// highest rate, and at most a fraction of the free space. On a shared machine, dozens of replicas do that at once.
 const (
-	maxDeferredLogBytes = 16 << 30
-	deferredLogDivisor  = 4
+	maxDeferredLogBytes                                   = 16 << 30
+	dedicatedDeferredLogDivisor, sharedDeferredLogDivisor = 4, 32
 )
 
 // buildServingOptions adds to StorageOptions what the maintenance of a running replica needs.
@@ -117,16 +118,19 @@ func (c Config) buildServingOptions(ctx context.Context, genesis *proof.Manifest
 		// On a shared machine, a lack of CPU time also slows syncs.
 		return c.ArchiveDirectory == "" && disk.isCongested(time.Now()) && (!c.SharedMachine || !isShortOfCPU(sharedmachine.ShortageIdleRatio))
 	}
+	deferredLogDivisor := int64(sharedDeferredLogDivisor)
 	if !c.SharedMachine {
+		deferredLogDivisor = dedicatedDeferredLogDivisor
 		// A disk that cannot take the larger log becomes congested or leaves the CPUs idle, which turns compression on again.
 		options.SkipsCompression = func() bool { return isShortOfCPU(sharedmachine.BusyIdleRatio) && !disk.isCongested(time.Now()) }
-		options.GetDeferrableBytes = func() int64 {
-			freeBytes, _, err := measureDiskSpace(c.DataDirectory)
-			if err != nil || ctx.Err() != nil || !isShortOfCPU(sharedmachine.ShortageIdleRatio) {
-				return 0
-			}
-			return min(freeBytes/deferredLogDivisor, maxDeferredLogBytes)
+	}
+	options.GetDeferrableBytes = func() int64 {
+		isSaturated := isShortOfCPU(sharedmachine.ShortageIdleRatio) || options.IsDiskCongested()
+		freeBytes, _, err := measureDiskSpace(c.DataDirectory)
+		if !isSaturated || err != nil || ctx.Err() != nil {
+			return 0
 		}
+		return min(freeBytes/deferredLogDivisor, maxDeferredLogBytes)
 	}
 	return options
 }

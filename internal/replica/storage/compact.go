@@ -66,7 +66,10 @@ func (s *Store) isObsolete(file finishedFile) bool {
 
 // encodeBatch adds the heights to the unfinished file, or starts one with them. It may only pause instead.
 func (s *Store) encodeBatch(firstHeight, endHeight uint64) (err error) {
-	if s.yieldsToLog(firstHeight) || s.yieldsToBlocks(firstHeight) {
+	if s.deferBatch(firstHeight) {
+		return nil
+	}
+	if s.yieldsToLog(firstHeight) {
 		s.pauseTask(congestionPause)
 		return nil
 	}

@@ -18,8 +18,10 @@ const (
 	// A batch waits for a congested disk in steps of congestionPause, until its blocks are maxCongestionDelay old.
 	congestionPause    = 250 * time.Millisecond
 	maxCongestionDelay = 30 * time.Second
-	// minDeferredBytesPerSecond is the log rate whose encoding takes about a fifth of a core.
-	minDeferredBytesPerSecond = 16 << 20
+	// A ledger that logs minDeferredBytesPerSecond defers a batch in steps of deferralPause. Such
+	// ledgers write three quarters of the bytes of a saturated shared machine.
+	minDeferredBytesPerSecond = 1 << 20
+	deferralPause             = time.Second
 	// maxBatchPause bounds the delay of other tasks, and the blocks that collect in memory.
 	maxBatchPause = 2 * time.Second
 	// Within a frame, a shortPause after each stepBytes of work lets the event loop have the
@@ -80,9 +82,9 @@ func (s *Store) yieldsToLog(firstHeight uint64) bool {
 	return latest.lastTime-s.findSegment(firstHeight).firstTime < maxCongestionDelay.Microseconds()
 }
 
-// yieldsToBlocks reports whether the batch at firstHeight must leave the CPUs to new blocks. The log then absorbs a peak, and is
-// encoded after it. It takes at most half of the retention size that way, so that the history stays nearly as long.
-func (s *Store) yieldsToBlocks(firstHeight uint64) bool {
+// deferBatch pauses and returns true if the batch at firstHeight must leave the CPUs and the disk to new blocks. The log then absorbs
+// a peak, and is encoded after it. It takes at most half of the retention size that way, so that the history stays nearly as long.
+func (s *Store) deferBatch(firstHeight uint64) bool {
 	if s.options.GetDeferrableBytes == nil {
 		return false
 	}
@@ -92,7 +94,12 @@ func (s *Store) yieldsToBlocks(firstHeight uint64) bool {
 	duration := time.Duration(s.findSegmentBelow(endHeight).lastTime-s.findSegment(firstHeight).firstTime) * time.Microsecond
 	s.mutex.Unlock()
 	isBusy := float64(backlogBytes) >= minDeferredBytesPerSecond*duration.Seconds()
-	return isBusy && (s.options.RetentionBytes == 0 || backlogBytes < s.options.RetentionBytes/2) && backlogBytes < s.options.GetDeferrableBytes()
+	if !isBusy || s.options.RetentionBytes > 0 && backlogBytes >= s.options.RetentionBytes/2 || backlogBytes >= s.options.GetDeferrableBytes() {
+		return false
+	}
+	s.pauseTask(deferralPause)
+	// Without new blocks, duration stops growing, and the load of other programs would defer the batch forever.
+	return s.CommittedHeight() >= endHeight
 }
 
 func (s *Store) pauseTask(duration time.Duration) {

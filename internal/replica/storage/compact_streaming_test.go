@@ -174,7 +174,7 @@ func TestOnlyABusyLedgerDefersCompactionAndOnlyWithinItsLimits(t *testing.T) {
 		deferrableBytes, retentionBytes int64
 		isDeferred                      bool
 	}{
-		"busy":           {10 * time.Microsecond, limitBytes, 0, true},
+		"busy":           {time.Millisecond, limitBytes, 0, true},
 		"retention size": {10 * time.Microsecond, 100 * limitBytes, 2 * limitBytes, true},
 		"idle CPUs":      {10 * time.Microsecond, 0, 0, false},
 		"quiet":          {time.Second, limitBytes, 0, false},
@@ -201,5 +201,25 @@ func TestOnlyABusyLedgerDefersCompactionAndOnlyWithinItsLimits(t *testing.T) {
 		if startBytes == 0 || startBytes > limitBytes*9/8 || (startBytes >= limitBytes) != test.isDeferred {
 			t.Errorf("%s: the archive file started at %d bytes of log, expected a deferral to %d: %t", name, startBytes, limitBytes, test.isDeferred)
 		}
+	}
+}
+
+func TestDeferralEndsWhenTheLedgerStopsCommitting(t *testing.T) {
+	directory, options, pauseCount := memfs.New(1), streamingCompaction, 0
+	options.GetDeferrableBytes = func() int64 { return 1 << 30 }
+	options.Sleep = func(time.Duration) {
+		pauseCount++
+		if pauseCount > 1000 {
+			t.Fatalf("the compaction has paused %d times without a new block", pauseCount)
+		}
+	}
+	store := createStore(t, directory, options)
+	for height := uint64(1); height <= 200; height++ {
+		store.AppendBlock(height, makeCompressibleBytes(height, 4<<10), nil)
+		store.AppendCommit(height, int64(height), nil, nil, nil)
+	}
+	runTasks(store)
+	if len(listFiles(t, directory, ".archive.tmp")) == 0 {
+		t.Error("no archive file has started, expected one")
 	}
 }

@@ -42,7 +42,7 @@ type Options struct {
 	Sleep func(time.Duration)
 	// IsDiskCongested, if set with Sleep, postpones compaction for a bounded time. Only a task calls it.
 	IsDiskCongested func() bool
-	// GetDeferrableBytes, if set with Sleep, returns how much log a busy ledger may now leave unencoded to save CPU time. Only a task calls it.
+	// GetDeferrableBytes, if set with Sleep, returns how much log a busy ledger may now leave unencoded to save CPU time and disk bandwidth. Only a task calls it.
 	GetDeferrableBytes func() int64
 	// SkipsCompression, if set, makes a large record take half as much space again in the log, and less CPU time. It must be safe on any thread.
 	SkipsCompression func() bool
