@@ -32,6 +32,7 @@ var (
 // streamCoder compresses the first stream of a frame with zstd. The other streams have few repeats, so it only codes their bytes:
 // a stream is its size and its length-prefixed chunks, each a Huffman block unless that would be no smaller.
 type streamCoder struct {
+	yielder
 	huffman    huff0.Scratch
 	compressed []byte
 }
@@ -43,6 +44,7 @@ func (c *streamCoder) appendStream(frame []byte, index int, stream []byte) []byt
 	}
 	frame = codec.AppendCount(codec.Reserve(frame, len(stream)), len(stream))
 	for chunk := range slices.Chunk(stream, huff0.BlockSizeMax) {
+		c.yieldNow()
 		frame = codec.AppendBytes(frame, c.compressChunk(chunk))
 	}
 	return frame

@@ -35,6 +35,8 @@ type FrameEncoder struct {
 	// OnProgress, if set, is called after each short step. The workBytes of a frame's steps
 	// follow their CPU time, and add up to about the size of its entries.
 	OnProgress func(workBytes int)
+	// Yield, if set, is called several times per millisecond, however large an entry is.
+	Yield func()
 
 	entries    []SplitEntry
 	inputBytes int
@@ -80,6 +82,7 @@ func (e *FrameEncoder) FinishFrame() ([]byte, error) {
 	e.checker.reset()
 	e.checksum.Reset()
 	e.textBytes = 0
+	e.scanner.yield, e.hasher.yield, e.checker.yield, e.coder.yield = e.Yield, e.Yield, e.Yield, e.Yield
 	for index := range slices.Backward(e.entries) {
 		e.encodeEntry(&e.entries[index])
 		if err := e.verifyEntry(); err != nil {

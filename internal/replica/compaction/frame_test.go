@@ -159,3 +159,15 @@ func TestDecoderReusesMemoryAfterOtherAndDamagedFrames(t *testing.T) {
 		t.Error("the second decode of the frame has other entries or other memory than the first")
 	}
 }
+
+func TestEncoderYieldsWithinAnEntry(t *testing.T) {
+	const eventBytes, minYieldCount = 4 << 20, 100
+	_, entries := readStoredFrame(t)
+	entry := slices.MaxFunc(entries, func(first, second storagetypes.Entry) int { return len(first.Events) - len(second.Events) })
+	entry.Events = bytes.Repeat(entry.Events, eventBytes/len(entry.Events))
+	yieldCount := 0
+	requireRoundTrip(t, &compaction.FrameEncoder{Yield: func() { yieldCount++ }}, []storagetypes.Entry{entry})
+	if yieldCount < minYieldCount {
+		t.Errorf("an entry of %d bytes has %d yields, expected at least %d", entry.SizeBytes(), yieldCount, minYieldCount)
+	}
+}

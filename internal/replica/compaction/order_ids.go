@@ -14,6 +14,7 @@ const hashedTransferCount = 64
 // orderHasher derives the order IDs that a frame omits. It hashes the encoded orders without
 // validating them, so a stored frame does not depend on what a later release accepts.
 type orderHasher struct {
+	yielder
 	states, items, headers hashInputs
 	transfers              [hashedTransferCount]encodedTransfer
 }
@@ -58,6 +59,7 @@ func countMembers(bitmap []byte) (count int) {
 // deriveOrderIDs sets the IDs of the orders of state.transfers, which are in text.
 func (h *orderHasher) deriveOrderIDs(network, text []byte, state *recordState) {
 	for batch := range slices.Chunk(state.transfers, hashedTransferCount) {
+		h.addRecords(len(batch))
 		parts := h.transfers[:len(batch)]
 		for index, located := range batch {
 			part := &parts[index]

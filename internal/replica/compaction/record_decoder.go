@@ -15,6 +15,7 @@ type recordDecoder struct {
 	literals     inputStream
 	columns      [columnCount]inputStream
 	recordState
+	yielder
 	// deriveOrderIDs sets the IDs of the orders of transfers.
 	deriveOrderIDs func()
 }
@@ -42,6 +43,7 @@ func (d *recordDecoder) decodeText() (err error) {
 	d.decodedBytes = 0
 	codes := &d.columns[columnCodes]
 	for _, code := range codes.readBytes(uint64(len(codes.data) - codes.offset)) {
+		d.addRecords(1)
 		switch {
 		case code&codeMask < codeRequest:
 			d.decodePiece(code)

@@ -12,6 +12,7 @@ import (
 // on it: a record that it misreads only takes more space. Unlike those of a codec.Reader, its steps can be inlined.
 type recordScanner struct {
 	recordEncoder
+	yielder
 	// offset may pass end, the end of the current record. Nothing is read from there on.
 	offset, end int
 	// prefixStart and recordStart locate the length prefix and the kind of a request, message or event.
@@ -63,6 +64,7 @@ func (s *recordScanner) scanSection(scan func(*recordScanner)) {
 
 // scanRecord is scanSection for a record with a minimal length prefix of one or two bytes. scan gets its kind.
 func (s *recordScanner) scanRecord(scan func(s *recordScanner, kind byte)) {
+	s.addRecords(1)
 	s.prefixStart = s.offset
 	size, highBits := int(s.readByte()), 1
 	if size >= 0x80 {

@@ -159,9 +159,10 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	if config.SharedMachine {
 		tuner = sharedmachine.NewTuner()
 	}
+	s := &server{identity: self, disk: disk, logger: logger, tuner: tuner}
 	// The lock precedes the listener, so that a second process reports the lock.
 	storageOptions := config.buildServingOptions(ctx, genesis, logger, tuner, disk)
-	storageOptions.RecentBytes = memory.recentCommitBytes
+	storageOptions.RecentBytes, storageOptions.Yield = memory.recentCommitBytes, s.WaitForPriorityWork
 	store, remote, err := config.openStore(config.joinArchiveVolume(disk), storageOptions, self, genesis)
 	if err != nil {
 		return err
@@ -178,7 +179,7 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	}
 	defer func() { err = cmp.Or(err, spilled.Close()) }()
 
-	s := &server{identity: self, store: store, bucket: remote, disk: disk, logger: logger, tuner: tuner, loop: newEventLoop(dependencies.Clock)}
+	s.store, s.bucket, s.loop = store, remote, newEventLoop(dependencies.Clock)
 	if config.Profiling {
 		s.trace = tracing.NewBuffer(func() receipt.Timestamp { return s.loop.readClock().Wall })
 	}

@@ -26,14 +26,15 @@ type chunkFileWriter struct {
 	name         string
 	output       *appender
 	isCompressed bool
+	yield        func()
 	chunks       storagetypes.ChunkList
 	// chunkEnds has the encoded end offset of each chunk.
 	chunkEnds []byte
 }
 
-func newChunkFileWriter(directory FS, name string, file File, isCompressed bool) chunkFileWriter {
+func (s *Store) newChunkFileWriter(name string, file File, isCompressed bool) chunkFileWriter {
 	output := &appender{file: file, bufferOffset: firstChunkOffset, writtenBytes: firstChunkOffset}
-	return chunkFileWriter{directory: directory, name: name, output: output, isCompressed: isCompressed}
+	return chunkFileWriter{directory: s.directory, name: name, output: output, isCompressed: isCompressed, yield: s.yieldThread}
 }
 
 func (w *chunkFileWriter) describeChunk(chunk []byte, endOffset int64) error {
@@ -48,6 +49,7 @@ func (w *chunkFileWriter) ChunkCount() int { return len(w.chunks.ChunkHashes) }
 
 func (w *chunkFileWriter) AppendChunk(chunk []byte) error {
 	w.output.reserveBytes(chunkPrefixBytes + s2.MaxEncodedLen(len(chunk)))
+	w.yield()
 	buffer := w.output.buffer
 	if w.isCompressed {
 		compressedSize := len(s2.Encode(buffer[len(buffer)+chunkPrefixBytes:cap(buffer)], chunk))
@@ -56,6 +58,7 @@ func (w *chunkFileWriter) AppendChunk(chunk []byte) error {
 	} else {
 		buffer = append(buffer, chunk...)
 	}
+	w.yield()
 	if err := w.describeChunk(chunk, w.output.bufferOffset+int64(len(buffer))); err != nil {
 		return err
 	}

@@ -86,7 +86,7 @@ func (s *Store) encodeBatch(firstHeight, endHeight uint64) (err error) {
 	pacer := s.newBatchPacer(firstHeight, endHeight)
 	defer pacer.finishBatch()
 	pacer.pauseForFrame(s.options.CompactionLeadPercent)
-	c.buffers.encoder.OnProgress = pacer.addBytes
+	c.buffers.encoder.OnProgress, c.buffers.encoder.Yield = pacer.addBytes, pacer.yield
 	err = c.writer.appendBatch(compaction.IterateSplitEntries(firstHeight, endHeight-1, s.ReadEntry), func() { pacer.pauseForFrame(100) })
 	if errors.Is(err, compaction.ErrRoundTrip) {
 		// Stopping would halt the ledger, whose other replicas compact the same blocks.

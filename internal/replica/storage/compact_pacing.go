@@ -34,7 +34,9 @@ const (
 
 // batchPacer distributes the pause of one batch between its frames.
 type batchPacer struct {
-	sleep                      func(time.Duration)
+	sleep func(time.Duration)
+	// yield is nil behind a backlog, which so cannot grow for lack of a thread.
+	yield                      func()
 	framePause, remainingPause time.Duration
 	pendingBytes               int
 }
@@ -48,10 +50,11 @@ func (s *Store) newBatchPacer(firstHeight, endHeight uint64) *batchPacer {
 	duration := blockInterval * time.Duration(endHeight-firstHeight)
 	pause := max(min(duration/100*pausePercent, duration-time.Duration(sizeBytes)*maxEncodingTimePerByte, maxBatchPause), 0)
 	backlogBlocks := compaction.GetWindowStart(s.active.endHeight()) - 1 - compaction.GetWindowEnd(endHeight-1)
+	yield := s.options.Yield
 	if backlogBlocks > 0 {
-		pause /= time.Duration(2 + backlogBlocks/backlogStepBlocks)
+		pause, yield = pause/time.Duration(2+backlogBlocks/backlogStepBlocks), nil
 	}
-	return &batchPacer{sleep: s.pauseTask, framePause: pause / time.Duration(1+sizeBytes/s.getFrameBytes()), remainingPause: pause}
+	return &batchPacer{sleep: s.pauseTask, yield: yield, framePause: pause / time.Duration(1+sizeBytes/s.getFrameBytes()), remainingPause: pause}
 }
 
 // pauseForFrame takes percent of the pause of one frame.
@@ -105,5 +108,11 @@ func (s *Store) deferBatch(firstHeight uint64) bool {
 func (s *Store) pauseTask(duration time.Duration) {
 	if s.options.Sleep != nil {
 		s.options.Sleep(duration)
+	}
+}
+
+func (s *Store) yieldThread() {
+	if s.options.Yield != nil {
+		s.options.Yield()
 	}
 }

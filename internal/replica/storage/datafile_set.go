@@ -208,7 +208,7 @@ func (s *Store) CreateDataFile(access storagetypes.FileAccess) (storagetypes.Dat
 	if err != nil {
 		return nil, err
 	}
-	return &dataFileWriter{newChunkFileWriter(s.directory, name, file, access == storagetypes.AccessSequential), s.dataFiles, access}, nil
+	return &dataFileWriter{s.newChunkFileWriter(name, file, access == storagetypes.AccessSequential), s.dataFiles, access}, nil
 }
 
 func (w *dataFileWriter) Commit() (storagetypes.DataFile, error) {

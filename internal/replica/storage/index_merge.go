@@ -17,6 +17,7 @@ const (
 	maxMergeInputs = 32
 	// mergeStepPostings bounds one step, and so the write that may delay a sync of the log.
 	mergeStepPostings = 1 << 18
+	postingsPerYield  = 1 << 13
 	mergeReadBytes    = 256 << 10
 	// mergeRetryBlocks is the pause after a merge has filled the disk: an hour of a busy ledger.
 	mergeRetryBlocks = 72_000
@@ -115,7 +116,10 @@ func (s *Store) writeMergeStep(merge *indexMerge) (isComplete bool, err error) {
 		}
 		merge.merger = postings.NewMerger(merge.inputs)
 	}
-	isComplete, err = merge.merger.MergePostings(merge.writer.Writer, mergeStepPostings)
+	for count := 0; count < mergeStepPostings && !isComplete && err == nil; count += postingsPerYield {
+		s.yieldThread()
+		isComplete, err = merge.merger.MergePostings(merge.writer.Writer, postingsPerYield)
+	}
 	switch {
 	case err != nil:
 		return false, err

@@ -97,6 +97,7 @@ func (s *Store) writeBufferedRun(run *indexRun) error {
 	if err != nil {
 		return err
 	}
+	s.yieldThread()
 	run.buffer.WriteSorted(writer.Writer, run.FirstHeight)
 	err = errors.Join(writer.publishRun(s.volumes), writer.output.file.Close())
 	if err != nil {

@@ -15,7 +15,7 @@ type snapshotWriter struct {
 }
 
 func (s *Store) newSnapshotWriter(entry storagetypes.Entry, epochChain []byte, name string, file File) *snapshotWriter {
-	return &snapshotWriter{newChunkFileWriter(s.directory, name, file, true), s, storagetypes.Snapshot{Entry: entry, EpochChain: epochChain}}
+	return &snapshotWriter{s.newChunkFileWriter(name, file, true), s, storagetypes.Snapshot{Entry: entry, EpochChain: epochChain}}
 }
 
 // CreateSnapshot starts the snapshot of the state after entry. It is concurrent.

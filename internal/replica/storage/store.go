@@ -40,6 +40,9 @@ type Options struct {
 	// Sleep, if set, lets a compaction pause, so that it takes CPU time and disk
 	// bandwidth evenly. It may return early.
 	Sleep func(time.Duration)
+	// Yield, if set, waits while more urgent work needs the thread. Compactions, index merges and the writers of
+	// data files call it about once a millisecond or more often, without a lock of the Store.
+	Yield func()
 	// IsDiskCongested, if set with Sleep, postpones compaction for a bounded time. Only a task calls it.
 	IsDiskCongested func() bool
 	// GetDeferrableBytes, if set with Sleep, returns how much log a busy ledger may now leave unencoded to save CPU time and disk bandwidth. Only a task calls it.
