@@ -1,7 +1,6 @@
 package compaction
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math"
 	"slices"
@@ -33,14 +32,14 @@ var (
 // a stream is its size and its length-prefixed chunks, each a Huffman block unless that would be no smaller.
 type streamCoder struct {
 	yielder
-	huffman    huff0.Scratch
-	compressed []byte
+	huffman huff0.Scratch
 }
 
 func (c *streamCoder) appendStream(frame []byte, index int, stream []byte) []byte {
 	if index == columnText {
-		c.compressed = getCompressor().EncodeAll(stream, codec.Reserve(c.compressed[:0], len(stream)))
-		return codec.AppendBytes(codec.Reserve(frame, len(c.compressed)+binary.MaxVarintLen64), c.compressed)
+		start := len(frame)
+		frame = getCompressor().EncodeAll(stream, frame)
+		return slices.Insert(frame, start, codec.AppendCount(nil, len(frame)-start)...)
 	}
 	frame = codec.AppendCount(codec.Reserve(frame, len(stream)), len(stream))
 	for chunk := range slices.Chunk(stream, huff0.BlockSizeMax) {

@@ -155,7 +155,19 @@ func (e *FrameEncoder) compressColumns() ([]byte, error) {
 			return nil, fmt.Errorf("%w: column %d: %w", ErrRoundTrip, index, err)
 		}
 	}
-	return e.frame, nil
+	frame := e.frame
+	e.maybeReleaseTextBuffers()
+	return frame, nil
+}
+
+// maybeReleaseTextBuffers frees what frames of issuances or baskets have needed, once a frame has mostly other records.
+// The garbage collector's headroom would double that memory.
+func (e *FrameEncoder) maybeReleaseTextBuffers() {
+	const maxRetainedBytes, minTextDivisor = 1 << 20, 8
+	text := &e.scanner.columns[columnText]
+	if len(*text) < e.inputBytes/minTextDivisor && cap(*text) > max(maxRetainedBytes, 4*len(*text)) {
+		*text, e.checkedColumn, e.frame = nil, nil, nil
+	}
 }
 
 func (e *FrameEncoder) verifyColumn(index int, compressed []byte) (err error) {

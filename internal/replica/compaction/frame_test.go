@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"reflect"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -170,4 +171,23 @@ func TestEncoderYieldsWithinAnEntry(t *testing.T) {
 	if yieldCount < minYieldCount {
 		t.Errorf("an entry of %d bytes has %d yields, expected at least %d", entry.SizeBytes(), yieldCount, minYieldCount)
 	}
+}
+
+func TestEncoderReleasesTheBuffersOfALargeText(t *testing.T) {
+	const textBytes = 16 << 20
+	readLiveBytes := func() int {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return int(statistics.HeapAlloc)
+	}
+	_, entries := readStoredFrame(t)
+	var encoder compaction.FrameEncoder
+	requireRoundTrip(t, &encoder, []storagetypes.Entry{{Height: 1, IsCompact: true, ProofOutlines: make([]byte, textBytes)}})
+	liveBytes := readLiveBytes()
+	requireRoundTrip(t, &encoder, entries)
+	if freedBytes := liveBytes - readLiveBytes(); freedBytes < textBytes {
+		t.Errorf("a frame of transfers has freed %d bytes, expected at least %d", freedBytes, textBytes)
+	}
+	runtime.KeepAlive(&encoder)
 }
