@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -168,12 +169,25 @@ type HoldingsFilter struct {
 	Kind string `json:"kind,omitzero"`
 	// OwnedBy is for a query with AsHolder.
 	OwnedBy receipt.PublicKey `json:"owned_by,omitzero"`
-	// MinDivisibleQuantity omits the smaller receipts, unless they are indivisible.
-	MinDivisibleQuantity uint64 `json:"min_divisible_quantity,omitzero,string"`
+	QuantityFilter
+}
+
+// QuantityFilter omits the receipts that a selection has no use for. A lot is indivisible, or is listed for a holder with OwnedBy.
+type QuantityFilter struct {
+	// MinDivisibleQuantity omits the smaller receipts that are not lots.
+	MinDivisibleQuantity uint64 `json:"min_divisible_quantity,omitzero"`
+	// OmittedLotQuantities omits the lots that have one of them.
+	OmittedLotQuantities [8]uint64 `json:"omitted_lot_quantities,omitzero"`
 }
 
 // SelectsState reports whether f selects state.
 func (f *HoldingsFilter) SelectsState(state *receipt.State) bool {
-	return (f.Kind == "" || f.Kind == state.Kind) && (f.OwnedBy == receipt.PublicKey{} || f.OwnedBy == state.Owner) &&
-		(state.Backing.Total() >= f.MinDivisibleQuantity || state.Terms.IsIndivisible())
+	hasOwner := f.OwnedBy != receipt.PublicKey{}
+	switch {
+	case f.Kind != "" && f.Kind != state.Kind, hasOwner && f.OwnedBy != state.Owner:
+		return false
+	case hasOwner || state.Terms.IsIndivisible():
+		return !slices.Contains(f.OmittedLotQuantities[:], state.Backing.Total())
+	}
+	return state.Backing.Total() >= f.MinDivisibleQuantity
 }

@@ -191,7 +191,7 @@ func (s *selector) chooseFromParts(ctx context.Context, pool *candidatePool, cho
 	}
 	var cursor api.ListCursor
 	for partSize := minSelectionPartSize; ; partSize = min(2*partSize, maxSelectionPartSize) {
-		scope.filter.MinDivisibleQuantity = pool.minDivisibleQuantity
+		scope.filter.QuantityFilter = pool.filter
 		part, err := s.client.ListHoldingsPart(s.memory.StartListing(ctx, len(pool.candidates)), scope, ledgers, cursor, partSize)
 		err = cmp.Or(s.memory.Err(), err)
 		if err != nil && !errors.Is(err, ErrTaintUnverified) { // The order's ledgers check the taint too.

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -106,7 +107,7 @@ func (p *candidatePool) chooseCandidates(candidates []candidate, quantity uint64
 	format := func(value uint64) string { return p.manifest.FormatQuantity(p.source.Kind, value) }
 	divisible, lots := sortCandidates(candidates)
 	all := slices.Concat(divisible, lots)
-	if total := addSaturating(sumCandidates(all), p.droppedSum); total < quantity && p.minDivisibleQuantity == 0 {
+	if total := addSaturating(sumCandidates(all), p.droppedSum); total < quantity && p.filter == (api.QuantityFilter{}) {
 		return nil, p.newError("the quantity is %s, but %s is available", format(quantity), format(total))
 	}
 	slices.SortStableFunc(all, func(a, b *candidate) int { return cmp.Compare(b.quantity, a.quantity) })

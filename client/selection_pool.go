@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -16,7 +17,7 @@ import (
 const (
 	// maxPooledLots bounds the lots that a pool keeps besides the receipt.MaxInputs largest.
 	maxPooledLots = 8192
-	// After it has dropped maxSummedCandidates, a pool lists only the divisible receipts that are larger than one of its own.
+	// After it has dropped maxSummedCandidates, a pool stops summing the whole list, and sets its filter.
 	maxSummedCandidates = 4096
 )
 
@@ -55,8 +56,8 @@ type candidatePool struct {
 	// droppedSum and droppedCount are those of the candidates that dropCandidates has removed.
 	droppedSum   uint64
 	droppedCount int
-	// minDivisibleQuantity, unless 0, is that of the further parts of the list. The pool's sums then omit the smaller receipts.
-	minDivisibleQuantity uint64
+	// filter applies to the further parts of the list. Unless it is zero, the pool's sums are incomplete.
+	filter api.QuantityFilter
 	// hasSampledLots means that a dropped lot may have been needed.
 	hasSampledLots bool
 	excluded       [exclusionCount]big.Int
@@ -107,7 +108,7 @@ func (p *candidatePool) dropCandidates() {
 		}
 	}
 	kept := slices.Clone(divisible[:min(receipt.MaxInputs, len(divisible))])
-	stride := 1 + len(usableLots)/maxPooledLots
+	stride := 1 + (len(usableLots)-1)/maxPooledLots
 	for index, lot := range usableLots {
 		if index < receipt.MaxInputs || index%stride == 0 || index == len(usableLots)-1 {
 			kept = append(kept, lot)
@@ -125,8 +126,22 @@ func (p *candidatePool) dropCandidates() {
 		}
 	}
 	p.candidates, p.hasSampledLots = remaining, p.hasSampledLots || stride > 1
-	if len(divisible) >= receipt.MaxInputs && p.droppedCount > maxSummedCandidates {
-		p.minDivisibleQuantity = addSaturating(remaining[receipt.MaxInputs-1].quantity, 1)
+	if p.droppedCount > maxSummedCandidates {
+		p.updateFilter()
+	}
+}
+
+// updateFilter omits each receipt for which the pool has enough equal or better ones to fill an order.
+func (p *candidatePool) updateFilter() {
+	divisible, lots := sortCandidates(p.candidates)
+	if len(divisible) >= receipt.MaxInputs {
+		p.filter.MinDivisibleQuantity = addSaturating(divisible[receipt.MaxInputs-1].quantity, 1)
+	}
+	omitted := p.filter.OmittedLotQuantities[:0]
+	for last := receipt.MaxInputs - 1; last < len(lots) && len(omitted) < cap(omitted); last++ {
+		if lots[last+1-receipt.MaxInputs].quantity == lots[last].quantity {
+			omitted = append(omitted, lots[last].quantity)
+		}
 	}
 }
 

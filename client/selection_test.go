@@ -154,8 +154,12 @@ func TestPoolOfALongListIsBounded(t *testing.T) {
 		if sum := sumCandidates(divisible) + sumCandidates(lots) + pool.droppedSum; sum != total || lots[len(lots)-1].quantity != 1000 {
 			t.Errorf("%s: the sum is %d and the smallest lot %d, expected %d and 1000", name, sum, lots[len(lots)-1].quantity, total)
 		}
-		if expected := getQuantity(partCount*partSize-2*receipt.MaxInputs+1) + 1; pool.minDivisibleQuantity != expected {
-			t.Errorf("%s: minDivisibleQuantity is %d, expected %d", name, pool.minDivisibleQuantity, expected)
+		expected := api.QuantityFilter{MinDivisibleQuantity: getQuantity(partCount*partSize-2*receipt.MaxInputs+1) + 1}
+		if name == "equal" {
+			expected.OmittedLotQuantities[0] = 1000
+		}
+		if pool.filter != expected {
+			t.Errorf("%s: the filter is %v, expected %v", name, pool.filter, expected)
 		}
 		if pool.hasSampledLots != (name == "distinct") {
 			t.Errorf("%s: hasSampledLots is %t", name, pool.hasSampledLots)

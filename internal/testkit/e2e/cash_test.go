@@ -55,7 +55,7 @@ func TestCash(t *testing.T) {
 	t.Run("units", func(t *testing.T) { testUnits(profile{t: t, directory: user.directory}, staleManifest) })
 	for name, run := range map[string]func(profile){
 		"issuers": testCashIssuers, "selection": testSelection, "concurrent selections": testConcurrentSelections,
-		"many receipts": testSelectionOfManyReceipts, "few large receipts": testSelectionOfFewLargeReceipts,
+		"many receipts": testSelectionOfManyReceipts, "rare receipts": testSelectionOfRareReceipts,
 		"delivery against payment": testDeliveryAgainstPayment,
 	} {
 		t.Run(name, func(t *testing.T) { run(profile{t: t, directory: user.directory}) })
@@ -166,8 +166,8 @@ func testSelectionOfManyReceipts(p profile) {
 	p.requireTotals(payer, "USD: 1499.99 USD")
 }
 
-// Most parts of the list are read only for receipts that are larger than the small ones.
-func testSelectionOfFewLargeReceipts(p profile) {
+// The later parts of each list omit the receipts of the common size.
+func testSelectionOfRareReceipts(p profile) {
 	payer, payee, path := p.newCashOwner(""), p.newCashOwner(""), p.joinPath("cents.csv")
 	var file strings.Builder
 	file.WriteString("warrant,commodity,grade,quantity,unit,owner\n")
@@ -183,6 +183,11 @@ func testSelectionOfFewLargeReceipts(p profile) {
 	p.requireError(1, "the largest have 2010.04 USD", listPaymentArguments(payer, payee, "USD", "2010.05")...)
 	p.runCommand(listPaymentArguments(payer, payee, "USD", "2000.01")...)
 	p.requireTotals(payer, "USD: 119.79 USD")
+	lots := strings.NewReplacer("CENT-", "LOT-", "USD,,0.01,", "tin,A,25,t", "USD,,100.00,", "tin,A,1,t").Replace(file.String())
+	requireNoError(p.t, os.WriteFile(path, []byte(lots), 0o600))
+	p.runCommand("import", path, "--ledger", "1", "--indivisible")
+	p.requireError(1, "no set of them has exactly 521 t; the nearest lower quantity found is 520 t", listPaymentArguments(payer, payee, "tin/A", "521t")...)
+	p.runCommand(listPaymentArguments(payer, payee, "tin/A", "520t")...)
 }
 
 func testDeliveryAgainstPayment(p profile) {
