@@ -106,7 +106,7 @@ func (c *Client) searchLedgers(ctx context.Context, ids []receipt.ID, searchHome
 	searchAll func(context.Context, []receipt.ID) ([]Receipt, error),
 ) ([]Receipt, error) {
 	if !c.Network().HasOnlyHomeIDs() {
-		return c.searchAllLedgers(ctx, ids) // An earlier ID can name a ledger that has forged it.
+		return searchAll(ctx, ids) // An earlier ID can name a ledger that has forged it.
 	}
 	results := make([]Receipt, len(ids))
 	var missingIDs []receipt.ID

@@ -70,10 +70,21 @@ func (c *Client) readEntries(ctx context.Context, searches []*homeSearch) {
 	c.readAtLedgers(ctx, searches, true)
 	for _, search := range searches {
 		view := search.view
-		if view != nil && view.Status.IsLive() && view.Confirmed && view.State.Backing.Contains(search.ledger) && !c.faults.getProvenFaults().Contains(search.ledger) {
+		if view != nil && isRegisteredBy(view, search.ledger) && !c.faults.getProvenFaults().Contains(search.ledger) {
 			search.entry = view
 		}
 	}
+}
+
+// isRegisteredBy reports whether view, which is the answer of ledger, shows it as an issuer of a confirmed receipt.
+func isRegisteredBy(view *message.ReceiptView, ledger label.LedgerID) bool {
+	return view.Status.IsLive() && view.Confirmed && view.State.Backing.Contains(ledger)
+}
+
+// isRegisteredAtHome is matchesEntry, but also accepts the digest that stands for an entry just after an upgrade.
+func (c *Client) isRegisteredAtHome(ctx context.Context, search *homeSearch, view *message.ReceiptView) bool {
+	mayHaveDigest := !c.Network().HasOnlyHomeIDs() && search.view != nil && search.entry == nil && c.listTrustedLedgers().Contains(search.home)
+	return search.matchesEntry(view) || mayHaveDigest && c.isRegistered(ctx, &view.State, label.NewSet(search.home))
 }
 
 // matchesEntry reports whether view is live with the state of entry, and nothing is held against the home.
@@ -184,13 +195,19 @@ func (c *Client) searchAllLedgersAndHomes(ctx context.Context, ids []receipt.ID)
 	if err != nil {
 		return nil, err
 	}
+	var checked []*Receipt
 	records := map[*homeSearch]*Receipt{}
 	for index := range results {
-		found, home := &results[index], ids[index].GetHome()
+		found := &results[index]
+		home := c.getHome(&found.ReceiptView)
 		isHomeTrusted := c.listTrustedLedgers().Subtract(found.TaintedBy.Union(found.Label.DisputedBy)).Contains(home)
 		// markUnverified has checked a record with unavailable ledgers.
-		if isActive(*found) && found.Confirmed && !found.IsControllerUnverified && found.Unavailable.IsEmpty() && isHomeTrusted {
-			records[&homeSearch{id: ids[index]}] = found
+		if !isActive(*found) || !found.Confirmed || found.IsControllerUnverified || !found.Unavailable.IsEmpty() {
+			continue
+		}
+		checked = append(checked, found)
+		if isHomeTrusted {
+			records[&homeSearch{id: ids[index], home: home}] = found
 		}
 	}
 	for attempt := 0; len(records) > 0 && attempt < maxRegistrationAttempts && (attempt == 0 || timing.Sleep(ctx, homeRetryDelay<<(attempt-1))); attempt++ {
@@ -198,7 +215,7 @@ func (c *Client) searchAllLedgersAndHomes(ctx context.Context, ids []receipt.ID)
 		c.readEntries(ctx, open)
 		c.followEntries(ctx, open)
 		maps.DeleteFunc(records, func(search *homeSearch, record *Receipt) bool {
-			isRegistered := search.matchesEntry(&record.ReceiptView)
+			isRegistered := c.isRegisteredAtHome(ctx, search, &record.ReceiptView)
 			if !isRegistered && search.found != nil { // The receipt has moved since the search.
 				*record = *search.found
 				record.addMissingShares(&record.State, c.keyring.RetiredLedgers(), label.Set{})
@@ -209,25 +226,26 @@ func (c *Client) searchAllLedgersAndHomes(ctx context.Context, ids []receipt.ID)
 	for _, record := range records {
 		record.IsControllerUnverified = true
 	}
+	c.markContestedIDs(ctx, checked)
 	return results, nil
 }
 
 // markUnverified sets IsControllerUnverified of the results of a search of all ledgers.
 func (c *Client) markUnverified(ctx context.Context, results []Receipt) {
-	var ids []receipt.ID
+	var searches []*homeSearch
 	var candidates []*Receipt
 	for index := range results {
 		found := &results[index]
 		found.IsControllerUnverified = !found.Unavailable.IsEmpty() || c.isForeignToHome(&found.ReceiptView)
-		if home := found.State.ID.GetHome(); found.IsControllerUnverified && isActive(*found) && found.State.Backing.Contains(home) && !found.Unavailable.Contains(home) {
-			ids, candidates = append(ids, found.State.ID), append(candidates, found)
+		if home := c.getHome(&found.ReceiptView); found.IsControllerUnverified && isActive(*found) && found.State.Backing.Contains(home) && !found.Unavailable.Contains(home) {
+			searches, candidates = append(searches, &homeSearch{id: found.State.ID, home: home}), append(candidates, found)
 		}
 	}
-	searches := newHomeSearches(ids)
 	c.readEntries(ctx, searches)
 	for index, found := range candidates {
-		found.IsControllerUnverified = !searches[index].matchesEntry(&found.ReceiptView)
+		found.IsControllerUnverified = !c.isRegisteredAtHome(ctx, searches[index], &found.ReceiptView)
 	}
+	c.markContestedIDs(ctx, slices.DeleteFunc(candidates, func(found *Receipt) bool { return found.IsControllerUnverified }))
 }
 
 // isForeignToHome reports whether view is live although the ledger that its ID names is none of its issuers.

@@ -59,10 +59,10 @@ func (n *fakeNetwork) newConfirmedView(version uint64, issuer, controller label.
 }
 
 // findVerifiedReceipt repeats the search until it has no mark, because a loaded machine can delay an answer.
-func (n *fakeNetwork) findVerifiedReceipt(t *testing.T) Receipt {
+func (n *fakeNetwork) findVerifiedReceipt(t *testing.T, id receipt.ID) Receipt {
 	t.Helper()
 	for ctx := newContext(t, hangTimeout/4); ; {
-		found, err := n.client.FindReceipts(ctx, homeID)
+		found, err := n.client.FindReceipts(ctx, id)
 		if err == nil && !found[0].IsControllerUnverified && !found[0].IsTaintUnverified {
 			return found[0]
 		}
@@ -78,8 +78,8 @@ func TestUnrelatedOutageLeavesReceiptVerified(t *testing.T) {
 			t.Parallel()
 			network := startFakeLedgers(t, networkID, 3)
 			view := network.newConfirmedView(1, sourceLedger, destinationLedger)
-			network.setScript(newHomeScript(label.NewSet(thirdLedger), view, view))
-			if found := network.findVerifiedReceipt(t); found.Ledger != destinationLedger || !found.Unavailable.Contains(thirdLedger) {
+			network.setScript(network.addIDLists(newHomeScript(label.NewSet(thirdLedger), view, view), view))
+			if found := network.findVerifiedReceipt(t, homeID); found.Ledger != destinationLedger || !found.Unavailable.Contains(thirdLedger) {
 				t.Fatalf("ledger is %d and unavailable ledgers are %v, expected %d and %d", found.Ledger, found.Unavailable, destinationLedger, thirdLedger)
 			}
 		})
@@ -104,7 +104,8 @@ func TestForgeryDoesNotPassDuringAnOutage(t *testing.T) {
 				t.Parallel()
 				network := startFakeLedgers(t, networkID, 4)
 				forgery := network.newConfirmedView(test.version, test.issuer, thirdLedger)
-				network.setScript(newHomeScript(test.down, network.newConfirmedView(2, sourceLedger, destinationLedger), forgery))
+				registered := network.newConfirmedView(2, sourceLedger, destinationLedger)
+				network.setScript(network.addIDLists(newHomeScript(test.down, registered, forgery), registered))
 				found, err := network.client.FindReceipts(newContext(t, hangTimeout), homeID)
 				if err != nil && !errors.Is(err, ErrTaintUnverified) || !found[0].IsControllerUnverified || !test.down.IsSubsetOf(found[0].Unavailable) {
 					t.Fatalf("result is %+v with error %v, expected an unverified record that names the ledgers %v", found, err, test.down)
@@ -131,7 +132,7 @@ func TestSearchIgnoresAForgeryOfAnotherIssuer(t *testing.T) {
 	network := startHomeNetwork(t, 3)
 	view := network.newConfirmedView(1, sourceLedger, destinationLedger)
 	network.setScript(newHomeScript(label.Set{}, view, view, network.newConfirmedView(0, thirdLedger, thirdLedger)))
-	if found := network.findVerifiedReceipt(t); found.Ledger != destinationLedger {
+	if found := network.findVerifiedReceipt(t, homeID); found.Ledger != destinationLedger {
 		t.Fatalf("ledger is %d, expected %d", found.Ledger, destinationLedger)
 	}
 	found, err := network.client.LocateReceiptsAt(newContext(t, hangTimeout), thirdLedger, homeID)
@@ -170,7 +171,7 @@ func (n *fakeNetwork) requireTaintFromWitness(t *testing.T, selectWitness func(l
 	}
 	n.setScript(script)
 	c.RefreshManifest(newContext(t, hangTimeout))
-	if found := n.findVerifiedReceipt(t); found.TaintedBy != label.NewSet(destinationLedger) {
+	if found := n.findVerifiedReceipt(t, homeID); found.TaintedBy != label.NewSet(destinationLedger) {
 		t.Errorf("receipt is tainted by %v, expected %d", found.TaintedBy, destinationLedger)
 	}
 }
@@ -202,9 +203,9 @@ func TestSearchDoesNotAwaitASilentLedger(t *testing.T) {
 		return nil
 	}
 	network.setScript(script)
-	network.findVerifiedReceipt(t)
+	network.findVerifiedReceipt(t, homeID)
 	network.client.activeGracePeriod = hangTimeout // Only the first search may wait for that one.
-	if found := network.findVerifiedReceipt(t); !found.Unavailable.Contains(thirdLedger) {
+	if found := network.findVerifiedReceipt(t, homeID); !found.Unavailable.Contains(thirdLedger) {
 		t.Fatalf("unavailable ledgers are %v, expected %d", found.Unavailable, thirdLedger)
 	}
 }
@@ -215,19 +216,21 @@ func TestConfirmedForgeryDoesNotPassWhileAllLedgersAnswer(t *testing.T) {
 		"unregistered version":    func(_ *fakeScript, forgery *message.ReceiptView) { forgery.State.Version++ },
 		"copy of a spent receipt": func(script *fakeScript, _ *message.ReceiptView) { script.entry = nil },
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			network := startHomeNetwork(t, 3)
-			network.client.activeGracePeriod, network.client.recordGracePeriod = hangTimeout, hangTimeout
-			forgery := network.newConfirmedView(1, sourceLedger, destinationLedger)
-			script := newHomeScript(label.Set{}, network.newConfirmedView(1, sourceLedger, destinationLedger), forgery)
-			editScript(&script, forgery)
-			network.setScript(script)
-			found, err := network.client.FindReceipts(newContext(t, hangTimeout), homeID)
-			if err != nil || !found[0].IsControllerUnverified || !found[0].Unavailable.IsEmpty() {
-				t.Fatalf("result is %+v with error %v, expected an unverified record and no unavailable ledger", found, err)
-			}
-		})
+		for _, networkID := range []receipt.NetworkID{receipt.NewNetworkID([16]byte{1}), {1}} {
+			t.Run(fmt.Sprintf("%s in network %v", name, networkID), func(t *testing.T) {
+				t.Parallel()
+				network := startFakeLedgers(t, networkID, 3)
+				network.client.activeGracePeriod, network.client.recordGracePeriod = hangTimeout, hangTimeout
+				forgery := network.newConfirmedView(1, sourceLedger, destinationLedger)
+				script := newHomeScript(label.Set{}, network.newConfirmedView(1, sourceLedger, destinationLedger), forgery)
+				editScript(&script, forgery)
+				network.setScript(script)
+				found, err := network.client.FindReceipts(newContext(t, hangTimeout), homeID)
+				if err != nil || !found[0].IsControllerUnverified || !found[0].Unavailable.IsEmpty() {
+					t.Fatalf("result is %+v with error %v, expected an unverified record and no unavailable ledger", found, err)
+				}
+			})
+		}
 	}
 }
 
@@ -283,29 +286,15 @@ func TestSearchShowsEvidenceOfALedgerOutsideThePanel(t *testing.T) {
 	})
 }
 
-func TestUpgradedNetworkMarksAForgeryWhileAllLedgersAnswer(t *testing.T) {
-	knownbug.ExpectFailure(t, "expected an unverified record", func(t *testing.T) {
-		network := startFakeNetwork(t)
-		network.client.activeGracePeriod, network.client.recordGracePeriod = hangTimeout, hangTimeout
-		network.setScript(newHomeScript(label.Set{}, network.newConfirmedView(1, sourceLedger, destinationLedger), network.newConfirmedView(2, sourceLedger, destinationLedger)))
-		found, err := network.client.FindReceipts(newContext(t, hangTimeout), homeID)
-		requireNoError(t, err)
-		if !found[0].IsControllerUnverified {
-			t.Fatalf("result is %+v, expected an unverified record", found)
-		}
-	})
-}
-
-func TestUnrelatedOutageLeavesAnOldIDVerified(t *testing.T) {
-	knownbug.ExpectFailure(t, "expected a verified record", func(t *testing.T) {
-		network := startFakeNetwork(t)
-		view := network.newConfirmedView(1, sourceLedger, destinationLedger)
-		view.State.ID = homeID.ReplaceHome(200)
-		network.setScript(newHomeScript(label.NewSet(thirdLedger), view, view))
-		found, err := network.client.LocateReceipts(newContext(t, hangTimeout), view.State.ID)
-		requireNoError(t, err)
-		if found[0].IsControllerUnverified {
-			t.Fatalf("result is %+v, expected a verified record", found)
-		}
-	})
+func TestSearchOfAllLedgersAsksTheHomeOfTheID(t *testing.T) {
+	t.Parallel()
+	network := startHomeNetwork(t, 3)
+	network.client.activeGracePeriod, network.client.recordGracePeriod = hangTimeout, hangTimeout
+	view := network.newConfirmedView(1, thirdLedger, destinationLedger)
+	view.State.ID = homeID.ReplaceHome(thirdLedger)
+	network.setScript(newHomeScript(label.Set{}, view, view))
+	found, err := network.client.searchAllLedgersAndHomes(newContext(t, hangTimeout), []receipt.ID{view.State.ID})
+	if err != nil || found[0].IsControllerUnverified {
+		t.Fatalf("result is %+v with error %v, expected a verified record", found, err)
+	}
 }

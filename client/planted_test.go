@@ -20,7 +20,10 @@ func TestPlantedBugs(t *testing.T) {
 		{"controller's taint only", "taint.go", "c.faults.completeView(&call.views[index], unreported, err)", "_, _ = index, unreported", "TestFirstReadHasTaint", "tainted by {}"},
 		{"unverified fault report", "faults.go", "ledger, accused); err == nil", "ledger, accused); err == nil || true", "TestFirstReadHasTaint", "isForged is true"},
 		{"clean proof of a faulty ledger", "proof.go", "case views[0].TaintedBy", "case false && views[0].TaintedBy", "TestFaultyControllerCannotExport", "error is <nil>"},
-		{"record without its home", "find_home.go", "= !searches[index].matchesEntry(&found.ReceiptView)", "= index < 0", "TestForgeryDoesNotPass", "expected an unverified record"},
+		{"record without its home", "find_home.go", "= !c.isRegisteredAtHome(ctx, searches[index], &found.ReceiptView)", "= index < 0", "TestForgeryDoesNotPass", "expected an unverified record"},
+		{"ID of another registry", "find_issuers.go", "|| hasOtherAsset", "|| hasOtherAsset && false", "TestLiarDoesNotPassForTheIssuer", "expected an unverified record"},
+		{"one replica's ID list", "find_issuers.go", "deniers[offset].HasHonestReplica()", "deniers[offset] != 0", "TestLiarDoesNotPassForTheIssuer", "expected an unverified record"},
+		{"new ID of an issuer that is down", "find_issuers.go", " && id.GetHome() != issuer", " && id == id", "TestLiarDoesNotPassForTheIssuer", "expected an unverified record"},
 		{"any state at the controller", "find_home.go", "view.State.Equal(&entry.State)", "true", "TestControllerCannotChange", "expected an unverified record"},
 		{"read from two replicas", "read.go", "agreeing.Len() >= proof.QuorumSize", "agreeing.Len() >= 2", "TestReadNeeds/two_against", "error is <nil>"},
 	} {

@@ -27,6 +27,8 @@ type Config struct {
 	Genesis  *proof.Manifest
 	Signer   signing.Signer
 	Verifier signing.Verifier
+	// HasEarlierIDs means that an earlier release has created the network, so that its ledgers exchange ID lists.
+	HasEarlierIDs bool
 	// Marks holds the high-water mark of the Store.
 	Marks consensus.MarkStore
 	// Checkpoints, unless nil, shorten the replay of a statement.

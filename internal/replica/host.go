@@ -5,6 +5,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/consensus"
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/heads"
+	"github.com/tevora-clearing/tessera/internal/replica/idmirror"
 	"github.com/tevora-clearing/tessera/internal/replica/query"
 	"github.com/tevora-clearing/tessera/internal/replica/session"
 	"github.com/tevora-clearing/tessera/internal/replica/statesync"
@@ -26,6 +27,7 @@ type Store interface {
 	query.Store
 	upgrade.Store
 	heads.Store
+	idmirror.Store
 	statesync.SnapshotStore
 	statesync.LoaderStore
 	statesync.RepairStore
@@ -50,4 +52,5 @@ const (
 	FrameDetection
 	FrameStorageShortage
 	FrameMemoryShortage
+	FrameIDList
 )

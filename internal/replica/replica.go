@@ -14,6 +14,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/heads"
+	"github.com/tevora-clearing/tessera/internal/replica/idmirror"
 	"github.com/tevora-clearing/tessera/internal/replica/memoryguard"
 	"github.com/tevora-clearing/tessera/internal/replica/mempool"
 	"github.com/tevora-clearing/tessera/internal/replica/pacing"
@@ -58,6 +59,8 @@ type Replica struct {
 	sessions     *session.Registry
 	pacer        *pacing.Pacer
 	partitions   execution.PartitionPolicy
+	// idMirror is nil without Config.HasEarlierIDs.
+	idMirror *idmirror.Mirror
 
 	// startConsensus sets these, so they are nil while New replays the log.
 	core     *consensus.Core
@@ -105,6 +108,8 @@ func (r *Replica) HandlePeerMessage(now clock.Reading, from proof.ReplicaID, fra
 		r.detector.HandleFrame(from, body)
 	case kind == FrameMemoryShortage:
 		r.memoryGuard.HandleAnnouncement(from, body)
+	case kind == FrameIDList && r.idMirror != nil:
+		r.idMirror.HandleFrame(from, body)
 	case from.Ledger != r.config.ID.Ledger:
 		// The other kinds are valid only inside a ledger.
 	case kind == FrameConsensus:
@@ -189,6 +194,9 @@ func (r *Replica) advanceComponents() (next clock.Instant) {
 
 	next = min(next, r.maybeInspectTables(), r.snapshotter.Advance())
 	next = min(next, r.maybeSweep(), r.maybePropose(), r.advanceStorage(), r.diskGuard.Advance())
+	if r.idMirror != nil {
+		next = min(next, r.idMirror.Advance())
+	}
 	r.maybeAdmitArrivals()
 	r.watches.StartLookups()
 	r.flushResponses()

@@ -14,6 +14,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/heads"
+	"github.com/tevora-clearing/tessera/internal/replica/idmirror"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/memoryguard"
 	"github.com/tevora-clearing/tessera/internal/replica/mempool"
@@ -66,6 +67,11 @@ func New(config Config, host Host, store Store, now clock.Reading) (*Replica, er
 		FrameKind: FrameSnapshot, MaxLagBlocks: options.Snapshot.MaxLagBlocks,
 	})
 	r.diskGuard = diskguard.New(r.loop, r.checkStorage, FrameStorageShortage)
+	if config.HasEarlierIDs {
+		r.idMirror = idmirror.New(r.loop, idmirror.Config{
+			Ledger: r.engine.Ledger(), GetReadPoint: r.engine.GetReadPoint, Store: store, Keyring: config.Keyring, Signer: config.Signer, FrameKind: FrameIDList,
+		})
+	}
 	r.sessions = session.NewRegistry(options.MaxPendingBytes, r.sendResponse)
 	r.pacer = pacing.NewPacer(pacing.Config{
 		BlockInterval: options.BlockInterval, MaxBlockInterval: options.MaxBlockInterval, GetIdleCPURatio: config.GetIdleCPURatio,
@@ -145,7 +151,7 @@ func (r *Replica) startConsensus(log consensus.Log) error {
 		FrameKind:            FrameDetection, Options: config.Options.Detection,
 	})
 	r.queries = query.New(r.loop, query.Config{
-		Consensus: core, Engine: r.engine, Channels: r.endpoint, Evidence: r.detector, Ledger: state, Store: r.store, Checkpoints: config.Checkpoints, Sleep: config.Sleep,
+		Consensus: core, Engine: r.engine, Channels: r.endpoint, Evidence: r.detector, Ledger: state, Store: r.store, Checkpoints: config.Checkpoints, Sleep: config.Sleep, ReadIDList: r.store.ReadIDList,
 		Keyring: config.Keyring, Verifier: config.Verifier, GetStatus: r.getStatusResult, IsUpgradeRunning: r.upgrader.IsMigrating,
 		GetIdleCPURatio: config.GetIdleCPURatio, IsCopyingHistory: r.isCopyingHistory, ListPeerHeights: r.engine.Channels().ListPeerHeights,
 	})

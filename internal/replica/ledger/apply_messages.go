@@ -140,6 +140,7 @@ func (l *Ledger) handleMessage(received *block.Message) {
 	case message.KindProbeReply:
 		l.context.HandleProbeReply(received)
 	case message.KindAnnouncement:
+		l.maybeAnswerAnnouncement(author)
 		l.context.PutAnnouncement(author, received.RulesVersion, received.Policy)
 		l.faults.RecordAnnouncementTime(received)
 	case message.KindSealed:

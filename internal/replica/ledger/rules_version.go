@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
+	"github.com/tevora-clearing/tessera/label"
 )
 
 // LatestRulesVersion is the version of the rules in this package. A block raises
@@ -35,6 +36,7 @@ func (l *Ledger) maybeRaiseRulesVersion(version uint8) {
 	}
 	context.PutSetting(state.SettingAnnouncedRules, current)
 	if context.Block.Height > 1 {
+		context.PutLedgerSet(state.SettingEarlierLedgers, context.Known)
 		// A peer's earlier rules may have dropped any of these.
 		l.announcePolicy(context.Known)
 		l.informOfFaults(context.Known)
@@ -42,5 +44,14 @@ func (l *Ledger) maybeRaiseRulesVersion(version uint8) {
 		if !context.Retired.IsEmpty() {
 			l.issuer.ScheduleRegistryScan()
 		}
+	}
+}
+
+// maybeAnswerAnnouncement precedes the storing of author's Announcement. An upgraded author waits for one from each
+// ledger before it lists its IDs, also from a ledger that needed no upgrade because it had no block.
+func (l *Ledger) maybeAnswerAnnouncement(author label.LedgerID) {
+	context := l.context
+	if !context.Manifest.Network.HasOnlyHomeIDs() && context.GetSetting(state.SettingEarlierLedgers) == nil && context.GetAnnouncedRules(author) == 0 {
+		l.announcePolicy(label.NewSet(author))
 	}
 }

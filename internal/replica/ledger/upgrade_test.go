@@ -49,3 +49,18 @@ func TestFirstReleaseDefaultIsUpgradedAfterAFirstBlockOfVersion2(t *testing.T) {
 		}
 	})
 }
+
+func TestIDListAwaitsALedgerThatHadNoBlock(t *testing.T) {
+	n := newNetwork(t, make([]proof.Policies, 2), label.Set{}, 0)
+	n.nodes[0].rulesVersion = 3
+	n.issueStates(0, 1)
+	n.upgradeLedger(0)
+	isComplete := func(id label.LedgerID) bool { return n.nodes[id].ScanHomelessIDs(func([]byte) {}) }
+	if isComplete(0) || isComplete(1) {
+		t.Fatal("a list is complete before the second ledger's first block")
+	}
+	n.deliverMessages()
+	if !isComplete(0) || !isComplete(1) {
+		t.Fatalf("the lists are complete: %t and %t, expected both", isComplete(0), isComplete(1))
+	}
+}

@@ -44,6 +44,8 @@ type member struct {
 	height       uint64
 	rulesVersion uint8
 	outboxes     [label.MaxLedgers][]legacy.Batch
+	// listedIDs is nil until the first complete result of ScanHomelessIDs.
+	listedIDs map[receipt.ID]bool
 }
 
 func (m *member) isUpgraded() bool { return m.rulesVersion >= legacy.UpgradeRulesVersion }
@@ -73,6 +75,19 @@ func (m *member) executeBlock(rulesVersion uint8, requests [][]byte, batches []l
 	if err := m.store.Commit(); err != nil {
 		m.network.t.Fatal(err)
 	}
+	m.checkIDList()
+}
+
+// checkIDList requires the earliest list that a replica could sign to have each live ID of earlier rules, also one that is created later.
+func (m *member) checkIDList() {
+	if listed := map[receipt.ID]bool{}; m.listedIDs == nil && m.live.ScanHomelessIDs(func(id []byte) { listed[receipt.ID(id)] = true }) {
+		m.listedIDs = listed
+	}
+	for id, state := range m.network.expected {
+		if m.listedIDs != nil && m.network.earlierIDs[id] && state.Backing.Contains(m.id) && id.GetHome() != m.id && !m.listedIDs[id] {
+			m.network.t.Fatalf("the ID list of issuer %d lacks receipt %v", m.id, id)
+		}
+	}
 }
 
 // network runs honest ledgers. Only those on the same side of the cutover exchange messages.
@@ -83,13 +98,14 @@ type network struct {
 	members []*member
 	// expected holds the states that follow from the events.
 	expected         map[receipt.ID]receipt.State
+	earlierIDs       map[receipt.ID]bool
 	issuedQuantities [issuerCount]uint64
 	// counts has the number of events by kind and reason.
 	counts map[string]int
 }
 
 func newNetwork(t *testing.T, seed uint64, counts map[string]int) *network {
-	n := &network{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: 1e15, expected: map[receipt.ID]receipt.State{}, counts: counts}
+	n := &network{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: 1e15, expected: map[receipt.ID]receipt.State{}, earlierIDs: map[receipt.ID]bool{}, counts: counts}
 	genesis := prooftest.NewManifest(ledgerCount)
 	for index := range genesis.Ledgers {
 		genesis.Ledgers[index].Policies = proof.Policies{RequireConfirmed: n.random.IntN(2) == 0}
@@ -140,6 +156,7 @@ func (n *network) recordEvent(at label.LedgerID, encoded []byte) {
 	for _, view := range event.Receipts {
 		if event.Kind.CreatesStates() {
 			n.expected[view.State.ID] = view.State
+			n.earlierIDs[view.State.ID] = n.earlierIDs[view.State.ID] || view.State.Version == 0 && !n.members[at].isUpgraded()
 		}
 	}
 }
@@ -270,6 +287,9 @@ func (n *network) checkAtRest() {
 // checkRegistries requires each issuer to know the states of its backing at other ledgers, as a retirement needs.
 func (n *network) checkRegistries() {
 	for _, m := range n.members[:issuerCount] {
+		if m.listedIDs == nil {
+			n.t.Errorf("issuer %d cannot list its IDs", m.id)
+		}
 		expected := slices.DeleteFunc(n.listStates(), func(state receipt.State) bool { return state.Controller == m.id || !state.Backing.Contains(m.id) })
 		knownCount := 0
 		m.live.ScanStranded(label.NewRangeSet(ledgerCount), 0, math.MaxUint32, func(state *receipt.State) {
@@ -424,6 +444,8 @@ func TestHandoverCatchesPlantedBugs(t *testing.T) {
 		{Name: "keeps_undecided_orders", File: "upgrade_block.go", Old: "label.NewRangeSet(label.MaxLedgers)", New: "label.Set{}", ExpectedOutput: "to be spendable"},
 		{Name: "keeps_exported_pins", File: "upgrade_block.go", Old: "l.unpinHeight(binary.BigEndian.Uint64(height))", New: "_ = binary.BigEndian.Uint64(height)", ExpectedOutput: "pins height"},
 		{Name: "keeps_preimages", File: "../ledger/issuer/state_report.go", Old: " && r.convertPreimages()", New: "", ExpectedOutput: "states, and has"},
+		{Name: "lists_before_all_upgrades", File: "../ledger/issuer/read_homeless.go", Old: "(peer) < homeRulesVersion", New: "(peer) > homeRulesVersion", ExpectedOutput: "lacks receipt"},
+		{Name: "lists_before_all_reports", File: "../ledger/issuer/read_homeless.go", Old: "return areAllLocated", New: "return areAllLocated || true", ExpectedOutput: "lacks receipt"},
 	}
 	for index := range bugs {
 		bugs[index].TestArguments = []string{".", "-run", "TestHandoverInRandomSchedules"}

@@ -76,6 +76,8 @@ type Config struct {
 	Checkpoints storagetypes.CheckpointStore
 	// Sleep, unless nil, pauses a background task.
 	Sleep func(time.Duration)
+	// ReadIDList is that of idmirror.Store.
+	ReadIDList func(issuer label.LedgerID, offset int64, size int) ([]byte, error)
 	// ListPeerHeights is that of channel.State.
 	ListPeerHeights func() []uint64
 	// IsUpgradeRunning returns api.WarrantMigration.IsRunning.

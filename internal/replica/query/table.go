@@ -61,6 +61,7 @@ var definitions = map[string]definition{
 	api.QueryPolicy:           {roleAny, costState | costTables, (*Service).handlePolicy},
 	api.QueryRegistration:     {roleAny, costState | costTables, (*Service).handleRegistration},
 	api.QueryInputs:           {roleAny, costState | costTables, (*Service).handleInputs},
+	api.QueryIDList:           {roleAny, costArchive, decodeJSON((*Service).handleIDList)},
 	api.QueryRequest:          {roleAny, costState | costArchive, (*Service).handleRequest},
 	api.QueryPartialOrder:     {roleAny, costState | costArchive, (*Service).handlePartialOrder},
 	api.QueryExport:           {roleAny, costState | costArchive, (*Service).handleExport},

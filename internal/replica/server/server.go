@@ -209,7 +209,7 @@ func runOnce(ctx context.Context, config Config, dependencies Dependencies) (err
 	replicaConfig := replica.Config{
 		Keyring: self.Keyring, Genesis: genesis, ID: self.ID, Signer: signature.NewSigner(self.Key), BinaryVersion: buildinfo.GetVersion(),
 		Marks: marks, Verifier: self.Keyring.Verifier(), Tables: table.Options{Overflow: spilled}, Logger: s.logger, Options: replica.DefaultOptions(),
-		VerifyAuditor: self.VerifyAuditor, Trace: s.trace,
+		VerifyAuditor: self.VerifyAuditor, Trace: s.trace, HasEarlierIDs: !genesis.Network.HasOnlyHomeIDs(),
 	}
 	space := newDiskSpaceMonitor(checkDiskSpace, config.DataDirectory, config.getArchiveDirectory())
 	replicaConfig.Checkpoints, err = config.openCheckpoints(remote, genesis, self, logger, func() error {

@@ -37,12 +37,16 @@ func TestKilledNetworks(t *testing.T) {
 		t.Fatalf("no fixture in testdata/killed_networks: %v", err)
 	}
 	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) { checkOpenOrdersFinish(startReleasedNetwork(t, path)) })
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			user, network := prepareReleasedNetwork(t, path)
+			requireNoError(t, network.Start(newContext(t)))
+			checkSearchDuringOutage(user, network, checkOpenOrdersFinish(user))
+		})
 	}
 }
 
-// checkOpenOrdersFinish completes the profile's history with outcomes and final reads, and checks it.
-func checkOpenOrdersFinish(user profile) {
+// checkOpenOrdersFinish completes the profile's history with outcomes and final reads, and checks it. It returns the IDs in it.
+func checkOpenOrdersFinish(user profile) []receipt.ID {
 	t, sdk := user.t, user.openClient()
 	waitUntil(t, func() error { return checkBacklogsEmpty(t, sdk) })
 	openOrders, ids := readKilledHistory(t, user.joinPath("history.jsonl"))
@@ -77,6 +81,7 @@ func checkOpenOrdersFinish(user profile) {
 	requireNoError(t, history.Flush())
 	t.Log(user.runCommand("check", "history.jsonl", "final.jsonl"))
 	user.runCommand("reconcile")
+	return slices.Collect(maps.Keys(ids))
 }
 
 func checkBacklogsEmpty(t *testing.T, sdk *client.Client) error {

@@ -45,7 +45,7 @@ var (
 	pureLayers = []string{
 		"internal/replica",
 		"internal/replica/pacing",
-		"internal/replica/diskguard internal/replica/memoryguard internal/replica/mempool internal/replica/watch internal/replica/query internal/replica/detection internal/replica/upgrade internal/replica/statesync",
+		"internal/replica/diskguard internal/replica/memoryguard internal/replica/idmirror internal/replica/mempool internal/replica/watch internal/replica/query internal/replica/detection internal/replica/upgrade internal/replica/statesync",
 		"internal/replica/execution internal/replica/statement internal/replica/heads internal/replica/session",
 		"internal/replica/archive",
 		"internal/replica/compaction",
@@ -57,7 +57,7 @@ var (
 		"internal/replica/ledger/faults",
 		"internal/replica/ledger/block",
 		"internal/replica/ledger/state",
-		"internal/common/challenge internal/common/reclaim internal/clients/tracking",
+		"internal/common/challenge internal/common/idlist internal/common/reclaim internal/clients/tracking",
 		"proof",
 		"internal/common/indexkey",
 		"internal/common/transition internal/common/batchhash",

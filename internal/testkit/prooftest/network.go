@@ -20,7 +20,8 @@ var (
 	Owner     = symbolic.NewSigner("owner")
 )
 
-func newReplicaSigner(ledger label.LedgerID, epoch uint32, index int) symbolic.Signer {
+// NewReplicaSigner returns the key of a replica in one epoch.
+func NewReplicaSigner(ledger label.LedgerID, epoch uint32, index int) symbolic.Signer {
 	return symbolic.NewSigner(fmt.Sprintf("replica %d/%d, epoch %d", ledger, index, epoch))
 }
 
@@ -32,7 +33,7 @@ func NewManifest(ledgerCount int) *proof.Manifest {
 		ledger := &manifest.Ledgers[id]
 		ledger.Operator = fmt.Sprintf("Operator %d", id)
 		for index := range ledger.Replicas {
-			ledger.Replicas[index].Key = newReplicaSigner(label.LedgerID(id), 0, index).PublicKey()
+			ledger.Replicas[index].Key = NewReplicaSigner(label.LedgerID(id), 0, index).PublicKey()
 		}
 	}
 	manifest.Sign(Authority)
@@ -49,7 +50,7 @@ func CertifyHeader(header proof.Header, view uint64) proof.CertifiedHeader {
 	certified := proof.CertifiedHeader{Header: header, Certificate: proof.Certificate{View: view}}
 	digest := proof.VoteDigest(view, header.Hash())
 	for index := range proof.QuorumSize {
-		certified.Certificate.AddSignature(uint8(index), newReplicaSigner(header.Ledger, header.Epoch, index).Sign(digest))
+		certified.Certificate.AddSignature(uint8(index), NewReplicaSigner(header.Ledger, header.Epoch, index).Sign(digest))
 	}
 	return certified
 }
@@ -96,7 +97,7 @@ func (c *Chain) EmitEvent(event *message.Event) *proof.EventProof {
 func (c *Chain) ChangeKeys() *proof.EpochChange {
 	event := message.Event{Kind: message.EventKeysChanged, Epoch: c.epoch + 1}
 	for index := range event.Keys {
-		event.Keys[index] = newReplicaSigner(c.Ledger, event.Epoch, index).PublicKey()
+		event.Keys[index] = NewReplicaSigner(c.Ledger, event.Epoch, index).PublicKey()
 	}
 	change := c.EmitEvent(&event)
 	c.epoch++

@@ -70,6 +70,14 @@ func (s *State) PutAnnouncement(author label.LedgerID, rulesVersion uint8, polic
 	s.announcements.Put([]byte{byte(author)}, policy.AppendTo([]byte{rulesVersion}))
 }
 
+// GetAnnouncedRules returns the rules version in the last Announcement of author, or 0.
+func (s *State) GetAnnouncedRules(author label.LedgerID) uint8 {
+	if value, found := s.announcements.Get([]byte{byte(author)}); found {
+		return value[0]
+	}
+	return 0
+}
+
 func (s *State) loadPolicies() {
 	clear(s.Policies[:])
 	for index := range s.Manifest.Ledgers {

@@ -27,6 +27,8 @@ const (
 	SettingRegistryScan Setting = 20
 	// SettingDigestCleanup is the next slot of Receipts while the digests of earlier rules are being deleted.
 	SettingDigestCleanup Setting = 21
+	// SettingEarlierLedgers holds the ledgers that the network had at this one's upgrade. It is absent without an upgrade.
+	SettingEarlierLedgers Setting = 22
 
 	// The remaining settings have one counter for each ledger.
 
