@@ -75,7 +75,7 @@ func LoadConfig(profileDirectory string) (Config, error) {
 }
 
 // Client talks to all ledgers of one network. It connects to a ledger on first use,
-// and to ten others, from which it learns of evidence and manifests.
+// and to ten others, from which it learns of evidence and manifests. AddTaint and FindReceipts connect to all.
 type Client struct {
 	keyring        *proof.Keyring
 	identity       atomic.Pointer[clientIdentity]

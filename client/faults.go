@@ -60,7 +60,7 @@ func (m *faultMonitor) addProvenFault(accused label.LedgerID) {
 func (c *Client) startFaultMonitor() {
 	c.faults.start.Do(func() {
 		go func() {
-			c.waitForPanel(c.ctx)
+			c.collectReports(c.ctx, c.listPanel())
 			close(c.faults.initialized)
 		}()
 	})

@@ -62,7 +62,7 @@ func isLater(view, other *message.ReceiptView) bool {
 }
 
 // FindReceipts returns each of ids as its controller shows it, or else its last record. It asks the issuer that
-// the ID names, the controller and a few other ledgers. It searches all ledgers if that issuer has not registered
+// the ID names, the controller and, for a second copy, a few other ledgers. It searches all ledgers if that issuer has not registered
 // a live record, or the network was upgraded from an earlier release. An ID has message.StatusUnknown only if
 // every ledger says so. It completes the taint as AddTaint does, and returns the
 // receipts also with ErrTaintUnverified.

@@ -168,7 +168,7 @@ func (c *Client) searchHomesAndPanel(ctx context.Context, ids []receipt.ID) []*R
 	var results []*Receipt
 	var search sync.WaitGroup
 	search.Go(func() { results = c.searchHomes(ctx, ids) })
-	answers, unavailable := callPanel(ctx, c, minPanelAnswers, func(ctx context.Context, ledger label.LedgerID) ([][]Receipt, error) {
+	answers, unavailable := callWithGracePeriod(ctx, c, c.listPanel(), minPanelAnswers, func(ctx context.Context, ledger label.LedgerID) ([][]Receipt, error) {
 		return c.readAllSlots(&readCall{ctx: ctx, endsOnOutage: true}, ledger, ids...)
 	})
 	search.Wait()

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -10,7 +11,6 @@ import (
 
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/auditquery"
-	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
@@ -153,7 +153,7 @@ func TestPanelRevealsASecondCopyOfTheHome(t *testing.T) {
 }
 
 // requireTaintFromWitness searches a receipt while only the result of selectWitness has evidence against its controller.
-func (n *fakeNetwork) requireTaintFromWitness(t *testing.T, selectWitness func(labelLedgers label.Set) label.LedgerID) {
+func (n *fakeNetwork) requireTaintFromWitness(t *testing.T, search func(context.Context, ...receipt.ID) ([]Receipt, error), selectWitness func(labelLedgers label.Set) label.LedgerID) {
 	c := n.client
 	c.activeGracePeriod, c.recordGracePeriod = hangTimeout, hangTimeout
 	view := n.newConfirmedView(1, sourceLedger, destinationLedger)
@@ -171,16 +171,18 @@ func (n *fakeNetwork) requireTaintFromWitness(t *testing.T, selectWitness func(l
 	}
 	n.setScript(script)
 	c.RefreshManifest(newContext(t, hangTimeout))
-	if found := n.findVerifiedReceipt(t, homeID); found.TaintedBy != label.NewSet(destinationLedger) {
-		t.Errorf("receipt is tainted by %v, expected %d", found.TaintedBy, destinationLedger)
+	found, err := search(newContext(t, hangTimeout), homeID)
+	requireNoError(t, err)
+	if found[0].TaintedBy != label.NewSet(destinationLedger) {
+		t.Errorf("receipt is tainted by %v, expected %d", found[0].TaintedBy, destinationLedger)
 	}
 }
 
-func TestSearchContactsFewLedgersAndShowsTheirEvidence(t *testing.T) {
+func TestLocateContactsFewLedgersAndShowsTheirEvidence(t *testing.T) {
 	t.Parallel()
 	network := startHomeNetwork(t, 3*panelSize)
 	c := network.client
-	network.requireTaintFromWitness(t, func(labelLedgers label.Set) label.LedgerID { return c.listPanel().Subtract(labelLedgers).First() })
+	network.requireTaintFromWitness(t, c.LocateReceipts, func(labelLedgers label.Set) label.LedgerID { return c.listPanel().Subtract(labelLedgers).First() })
 	if count := len(c.listSessions()); count > panelSize+2 {
 		t.Errorf("the client has connected to %d ledgers, expected at most %d", count, panelSize+2)
 	}
@@ -278,11 +280,10 @@ func TestLedgerOfTheLabelMayAnswerAfterThePanelsGracePeriod(t *testing.T) {
 }
 
 func TestSearchShowsEvidenceOfALedgerOutsideThePanel(t *testing.T) {
-	knownbug.ExpectFailure(t, `tainted by \{\}, expected`, func(t *testing.T) {
-		network := startHomeNetwork(t, 2*panelSize)
-		network.requireTaintFromWitness(t, func(labelLedgers label.Set) label.LedgerID {
-			return label.NewRangeSet(2 * panelSize).Subtract(network.client.listPanel().Union(labelLedgers)).First()
-		})
+	t.Parallel()
+	network := startHomeNetwork(t, 2*panelSize)
+	network.requireTaintFromWitness(t, network.client.FindReceipts, func(labelLedgers label.Set) label.LedgerID {
+		return label.NewRangeSet(2 * panelSize).Subtract(network.client.listPanel().Union(labelLedgers)).First()
 	})
 }
 

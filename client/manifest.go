@@ -43,7 +43,7 @@ func (c *Client) RefreshManifest(ctx context.Context) *proof.Manifest {
 		}
 		return struct{}{}, nil
 	}
-	answers, unavailable := callPanel(ctx, c, 1, fetchKeys)
+	answers, unavailable := callWithGracePeriod(ctx, c, c.listPanel(), 1, fetchKeys)
 	if len(answers) == 0 {
 		responses := callLedgers(c.keyring.RemainingLedgers().Subtract(unavailable), func(ledger label.LedgerID) (struct{}, error) { return fetchKeys(ctx, ledger) })
 		for index := 0; index < cap(responses) && (<-responses).err != nil; index++ {

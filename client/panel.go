@@ -9,6 +9,7 @@ import (
 
 // Ledgers forward evidence, manifests and retirements to each other, so a client needs only one honest ledger that
 // is not cut off. It asks a panel of ledgers, which it selects at random so that no group of them can count on being it.
+// Only AddTaint asks all ledgers, because a buyer also needs the evidence of one that is cut off.
 
 const (
 	panelSize = 10
@@ -30,13 +31,13 @@ func (c *Client) listPanel() (panel label.Set) {
 	return panel
 }
 
-// callPanel runs call for the panel, and returns the responses without an error and the other ledgers. After
-// minAnswerCount answers, the others have activeGracePeriod. Later calls skip a ledger that has missed it, until that ledger reports.
-func callPanel[T any](ctx context.Context, c *Client, minAnswerCount int, call func(context.Context, label.LedgerID) (T, error),
+// callWithGracePeriod runs call for ledgers, and returns the responses without an error and the other ledgers. After minAnswerCount
+// answers, it ends once none arrives for activeGracePeriod. Later calls skip a ledger that has missed that, until it reports.
+func callWithGracePeriod[T any](ctx context.Context, c *Client, ledgers label.Set, minAnswerCount int, call func(context.Context, label.LedgerID) (T, error),
 ) (answers []ledgerResponse[T], unavailable label.Set) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	unavailable = c.listPanel()
+	unavailable = ledgers
 	var awaited label.Set
 	for ledger := range unavailable.All() {
 		if s := c.getSession(ledger); !s.isLate.Load() {
@@ -47,6 +48,9 @@ func callPanel[T any](ctx context.Context, c *Client, minAnswerCount int, call f
 	}
 	responses := callLedgers(awaited, func(ledger label.LedgerID) (T, error) { return call(ctx, ledger) })
 	var gracePeriod <-chan time.Time
+	if minAnswerCount <= 0 {
+		gracePeriod = time.After(c.activeGracePeriod)
+	}
 	for range cap(responses) {
 		select {
 		case <-gracePeriod:
@@ -61,7 +65,7 @@ func callPanel[T any](ctx context.Context, c *Client, minAnswerCount int, call f
 			}
 			unavailable.Remove(response.ledger)
 			answers = append(answers, response)
-			if len(answers) == minAnswerCount {
+			if len(answers) >= minAnswerCount {
 				gracePeriod = time.After(c.activeGracePeriod)
 			}
 		}
@@ -69,9 +73,16 @@ func callPanel[T any](ctx context.Context, c *Client, minAnswerCount int, call f
 	return answers, unavailable
 }
 
-// waitForPanel returns the ledgers of the panel that give no report within reportLifetime.
-func (c *Client) waitForPanel(ctx context.Context) label.Set {
-	_, unavailable := callPanel(ctx, c, minPanelAnswers, func(ctx context.Context, ledger label.LedgerID) (struct{}, error) {
+// collectReports returns those of ledgers that give no report within reportLifetime.
+func (c *Client) collectReports(ctx context.Context, ledgers label.Set) label.Set {
+	now, outdated := time.Since(clockOrigin), ledgers
+	for ledger := range ledgers.All() {
+		if c.getSession(ledger).getReportAge(now) <= reportLifetime {
+			outdated.Remove(ledger)
+		}
+	}
+	recentCount := ledgers.Len() - outdated.Len()
+	_, unavailable := callWithGracePeriod(ctx, c, outdated, minPanelAnswers-recentCount, func(ctx context.Context, ledger label.LedgerID) (struct{}, error) {
 		return struct{}{}, c.getSession(ledger).waitForReports(ctx, reportLifetime)
 	})
 	return unavailable

@@ -46,7 +46,7 @@ type session struct {
 	certifiedHeight     atomic.Uint64
 	reportedAt          atomic.Int64 // the time since which a quorum has sent a fault report
 	polledAt            atomic.Int64 // the time of the oldest poll that no quorum has answered, or 0
-	isLate              atomic.Bool  // a callPanel has ended without this ledger since its last report
+	isLate              atomic.Bool  // a callWithGracePeriod has ended without this ledger since its last report
 	readyAt             atomic.Int64 // when the last readinessCheck passed, or 0 if it failed or a quorum was lost since
 	readinessCheckedAt  atomic.Int64 // when isReady last started a check
 	callCount           atomic.Int64 // the calls between beginCall and endCall

@@ -26,8 +26,8 @@ const taintTimeout = 5 * time.Second
 // which can deny its own taint. It also matches ErrUnavailable.
 var ErrTaintUnverified = fmt.Errorf("%w: the taint is unverified", ErrUnavailable)
 
-// AddTaint adds to TaintedBy of records each ledger of their labels against which a ledger of those labels, or one of ten
-// others, has valid evidence. It adds those that do not answer to Unavailable of the live records, and sets IsTaintUnverified if the
+// AddTaint adds to TaintedBy of records each ledger of their labels against which any ledger has valid evidence, so it
+// connects to all of them. It adds those that do not answer to Unavailable of the live records, and sets IsTaintUnverified if the
 // label names one. It returns ErrTaintUnverified if the network has ledgers other than a record's controller and none answers.
 func (c *Client) AddTaint(ctx context.Context, records []Receipt) error {
 	views := make([]*message.ReceiptView, len(records))
@@ -37,11 +37,11 @@ func (c *Client) AddTaint(ctx context.Context, records []Receipt) error {
 	if !slices.ContainsFunc(views, func(view *message.ReceiptView) bool { return view.Status.IsLive() }) {
 		return nil
 	}
-	unavailable := c.waitForPanel(ctx)
+	unavailable := c.collectReports(ctx, c.keyring.RemainingLedgers())
 	unreported, err := c.verifyViews(ctx, views)
 	for index := range records {
 		if record := &records[index]; record.Status.IsLive() {
-			// A ledger of the label has longer to report than the panel.
+			// A ledger of the label has longer to report than the others.
 			missing := unavailable.Subtract(record.Label.Ledgers()).Union(unreported.Intersect(record.Label.Ledgers()))
 			record.Unavailable = record.Unavailable.Union(missing.Subtract(label.NewSet(record.Ledger)))
 			record.IsTaintUnverified = record.IsTaintUnverified || record.Unavailable.Intersect(c.listTrustedLedgers()).Intersects(record.Label.Ledgers())

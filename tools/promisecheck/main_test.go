@@ -127,8 +127,8 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: outageArguments, ExpectedOutput: "violation of unverified",
 		},
 		{
-			Name: "search_hides_unavailable_ledgers", File: "../../client/panel.go", Old: "\tunavailable = c.listPanel()\n",
-			New:           "\tunavailable = c.listPanel()\n\tdefer func() { unavailable = label.Set{} }()\n",
+			Name: "search_hides_unavailable_ledgers", File: "../../client/panel.go", Old: "\tunavailable = ledgers\n",
+			New:           "\tunavailable = ledgers\n\tdefer func() { unavailable = label.Set{} }()\n",
 			TestArguments: outageArguments, ExpectedOutput: "violation of unverified",
 		},
 		{
