@@ -156,7 +156,9 @@ func (n *network) recordEvent(at label.LedgerID, encoded []byte) {
 	for _, view := range event.Receipts {
 		if event.Kind.CreatesStates() {
 			n.expected[view.State.ID] = view.State
-			n.earlierIDs[view.State.ID] = n.earlierIDs[view.State.ID] || view.State.Version == 0 && !n.members[at].isUpgraded()
+			if n.earlierIDs != nil && view.State.Version == 0 && !n.members[at].isUpgraded() {
+				n.earlierIDs[view.State.ID] = true
+			}
 		}
 	}
 }
