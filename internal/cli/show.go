@@ -43,7 +43,7 @@ func (s *session) writeSearchNotices(output io.Writer, found *client.Receipt) {
 	manifest := s.client.Manifest()
 	switch unavailable := display.DescribeLedgers(manifest, found.Unavailable); {
 	case found.IsControllerUnverified && found.Unavailable.IsEmpty():
-		fmt.Fprint(output, "UNVERIFIED: the ledger that this ID names has not registered this record. It is forged, unless an order is in progress.\n\n")
+		fmt.Fprint(output, "UNVERIFIED: the issuer of this ID has not registered this record. It is forged, unless an order is in progress.\n\n")
 	case found.IsControllerUnverified:
 		fmt.Fprintf(output, "UNVERIFIED: no answer from %s. If %s is dishonest, the real receipt may be there.\n\n", unavailable, manifest.DescribeLedger(found.Ledger))
 	case found.IsTaintUnverified && !found.Unavailable.IsEmpty():

@@ -138,7 +138,8 @@ func VerifyList(keyring *proof.Keyring, author proof.ReplicaID, list []byte) err
 	err := verifyHeader(keyring, author, list)
 	for pageIndex := 0; err == nil && pageIndex < 1<<list[0]; pageIndex++ {
 		var page []byte
-		if page, err = readPageAt(readRange, list[:headerBytes], pageIndex); err == nil {
+		page, err = readPageAt(readRange, list[:headerBytes], pageIndex)
+		if err == nil {
 			_, err = verifyPage(page, pageIndex)
 		}
 	}

@@ -136,7 +136,8 @@ func (m *Mirror) updateList(issuer label.LedgerID, list *storedList, work func()
 	list.isBusy = true
 	m.loop.RunWithoutTables(func() {
 		var encoded []byte
-		if encoded, err = work(); err == nil && len(encoded) > 0 {
+		encoded, err = work()
+		if err == nil && len(encoded) > 0 {
 			updated.hash, updated.size = hashing.Sum256(encoded), len(encoded)
 		}
 	}, func() {
@@ -169,7 +170,8 @@ func (m *Mirror) loadList(issuer label.LedgerID, list *storedList) {
 func (m *Mirror) readWholeList(issuer label.LedgerID) (encoded []byte, err error) {
 	for {
 		chunk, err := m.config.Store.ReadIDList(issuer, int64(len(encoded)), chunkBytes)
-		if encoded = append(encoded, chunk...); err != nil || len(chunk) < chunkBytes {
+		encoded = append(encoded, chunk...)
+		if err != nil || len(chunk) < chunkBytes {
 			return encoded, err
 		}
 	}
@@ -187,7 +189,8 @@ func (m *Mirror) maybeWriteOwnList(list *storedList) {
 		isComplete = m.config.Ledger.ScanHomelessIDs(func(id []byte) { prefixes = append(prefixes, idlist.GetPrefix(id)) })
 	}, func() {
 		point.AfterCommit(func(isCommitted bool) {
-			if list.isBusy = false; isCommitted && isComplete {
+			list.isBusy = false
+			if isCommitted && isComplete {
 				m.updateList(self.Ledger, list, func() ([]byte, error) {
 					encoded := idlist.EncodeList(m.config.Keyring.Network(), self, m.config.Signer, prefixes)
 					return encoded, m.config.Store.WriteIDList(self.Ledger, encoded)

@@ -74,7 +74,7 @@ function createSearchNotice({
   if (!unavailable) {
     return isUnverified
       ? createNotice(
-          "Unverified: the ledger that this ID names has not registered this record.",
+          "Unverified: the issuer of this ID has not registered this record.",
           "bad",
           "It is forged, unless an order is in progress.",
         )
