@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,6 +49,8 @@ type Config struct {
 type Archive struct {
 	config Config
 	store  *storage.Store
+	// writer identifies this process in the names of its tables.
+	writer uint64
 	// shardBytes and partBytes are those of new runs.
 	shardBytes, partBytes int64
 
@@ -79,7 +82,7 @@ type Archive struct {
 func New(config Config) *Archive {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	a := &Archive{
-		config: config, shardBytes: defaultShardBytes, partBytes: defaultPartBytes, onChange: func() {},
+		config: config, writer: rand.Uint64(), shardBytes: defaultShardBytes, partBytes: defaultPartBytes, onChange: func() {},
 		invalidRoots: map[string]bool{}, deletedShards: map[run]uint64{}, caches: newCaches(), scrubber: newScrubber(),
 	}
 	a.ctx, a.cancel = context.WithCancel(context.Background())

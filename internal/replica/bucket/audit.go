@@ -76,7 +76,7 @@ func (a *Archive) listCompleteFiles(group uint64) (heights storage.HeightSet, _ 
 	}
 	sizes, err := a.listSizes(formatGroupDirectory("blocks", group))
 	for _, object := range tables {
-		if file, isValid := parseFileTableName(object.Name); isValid && object.SizeBytes > 0 && sizes[file.Name] == file.SizeBytes {
+		if file, isValid := a.parseOwnTableName(object.Name); isValid && object.SizeBytes > 0 && sizes[file.Name] == file.SizeBytes {
 			heights.AddRange(file.HeightRange)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"path"
 	"sort"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -31,33 +32,41 @@ func formatGroupDirectory(kind string, group uint64) string {
 	return fmt.Sprintf("%s/%010d", kind, group)
 }
 
-func formatFileName(file storage.ArchiveFile) string {
+// uploadedFile is an archive file whose table one process has written.
+type uploadedFile struct {
+	storage.ArchiveFile
+	writer uint64
+}
+
+func formatFileName(file uploadedFile) string {
 	return path.Join(formatGroupDirectory("blocks", (file.EndHeight-1)/groupHeights), file.Name)
 }
 
-func formatFileTableName(file storage.ArchiveFile) string {
-	return fmt.Sprintf("%s/%020d_%s.table", formatGroupDirectory("tables", (file.EndHeight-1)/groupHeights), file.EndHeight-1, file.Name)
+func formatFileTableName(file uploadedFile) string {
+	return fmt.Sprintf("%s/%020d_%016x_%s.table", formatGroupDirectory("tables", (file.EndHeight-1)/groupHeights), file.EndHeight-1, file.writer, file.Name)
 }
 
-// parseFileTableName takes a name without its directory.
-func parseFileTableName(name string) (file storage.ArchiveFile, isValid bool) {
-	_, fileName, _ := strings.Cut(strings.TrimSuffix(name, ".table"), "_")
-	file, isValid = storage.ParseArchiveFile(fileName)
-	return file, isValid && path.Base(formatFileTableName(file)) == name
+// parseOwnTableName takes a name without its directory. It reports false for a file that may be of another chain.
+func (a *Archive) parseOwnTableName(name string) (file uploadedFile, isValid bool) {
+	_, rest, _ := strings.Cut(strings.TrimSuffix(name, ".table"), "_")
+	writer, fileName, _ := strings.Cut(rest, "_")
+	file.writer, _ = strconv.ParseUint(writer, 16, 64) // After an error, the names differ.
+	file.ArchiveFile, isValid = storage.ParseArchiveFile(fileName)
+	return file, isValid && path.Base(formatFileTableName(file)) == name && (file.writer == a.writer || a.root.Load().hasFile(file))
 }
 
 // iterateFiles yields the files with one of heights, by ascending last height. Only their tables prove anything.
-func (a *Archive) iterateFiles(heights storage.HeightRange) iter.Seq2[storage.ArchiveFile, error] {
-	return func(yield func(storage.ArchiveFile, error) bool) {
+func (a *Archive) iterateFiles(heights storage.HeightRange) iter.Seq2[uploadedFile, error] {
+	return func(yield func(uploadedFile, error) bool) {
 		startAfter, limit := fmt.Sprintf("%020d", heights.FirstHeight), firstListLimit
 		for group := heights.FirstHeight / groupHeights; group <= (heights.EndHeight-1)/groupHeights+maxFileGroups; {
 			objects, err := a.config.Objects.ListObjects(a.ctx, formatGroupDirectory("tables", group), startAfter, limit)
 			if err != nil {
-				yield(storage.ArchiveFile{}, err)
+				yield(uploadedFile{}, err)
 				return
 			}
 			for _, object := range objects {
-				file, isValid := parseFileTableName(object.Name)
+				file, isValid := a.parseOwnTableName(object.Name)
 				if isValid && file.Overlaps(heights) && !yield(file, nil) {
 					return
 				}
@@ -73,7 +82,7 @@ func (a *Archive) iterateFiles(heights storage.HeightRange) iter.Seq2[storage.Ar
 
 // storedFile is an archive file with its verified table, whose chunks are its frames.
 type storedFile struct {
-	storage.ArchiveFile
+	uploadedFile
 	*table
 }
 
@@ -84,7 +93,7 @@ func (f *storedFile) findFrame(height uint64) int {
 	return sort.Search(len(f.chunks), func(index int) bool { return f.chunks[index].getHeights().EndHeight > height })
 }
 
-func (a *Archive) loadFile(file storage.ArchiveFile) (*storedFile, error) {
+func (a *Archive) loadFile(file uploadedFile) (*storedFile, error) {
 	return a.caches.files.getOrFetch(file.Name, func() (*storedFile, error) {
 		t, err := a.readTable(formatFileTableName(file))
 		return &storedFile{file, t}, err
@@ -92,7 +101,7 @@ func (a *Archive) loadFile(file storage.ArchiveFile) (*storedFile, error) {
 }
 
 // verifyFileSize reads the table, and checks that the object has the file's size.
-func (a *Archive) verifyFileSize(file storage.ArchiveFile) (*table, error) {
+func (a *Archive) verifyFileSize(file uploadedFile) (*table, error) {
 	t, err := a.readTable(formatFileTableName(file))
 	if err != nil {
 		return nil, err
@@ -101,7 +110,7 @@ func (a *Archive) verifyFileSize(file storage.ArchiveFile) (*table, error) {
 }
 
 // verifyFile fetches the frames with one of heights, and returns those that are intact.
-func (a *Archive) verifyFile(file storage.ArchiveFile, heights storage.HeightRange) (intact storage.HeightSet, _ error) {
+func (a *Archive) verifyFile(file uploadedFile, heights storage.HeightRange) (intact storage.HeightSet, _ error) {
 	t, err := a.verifyFileSize(file)
 	if err != nil {
 		return nil, ignoreDamage(err)

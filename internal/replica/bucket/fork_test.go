@@ -5,9 +5,11 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
-	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/internal/testkit/s3test"
 )
+
+// firstWriter makes a table precede the others of its height in a listing.
+const firstWriter = 1
 
 // startForkedCopy returns a copy of r with the same prefix and key, whose blocks differ from forkHeight on.
 func (r *testReplica) startForkedCopy() *testReplica {
@@ -66,15 +68,30 @@ func TestWipedReplicaUsesNoBlockOfAForkedCopy(t *testing.T) {
 // The copy uploads a file at the same time as the replica, and then finds the replica's root.
 func TestFileOfAForkedCopyIsNotRead(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "has other contents", func(t *testing.T) {
-		r := newTestReplica(t, s3test.NewDirectoryStorage(t))
-		fork := r.startForkedCopy()
-		fork.commitThrough(2000)
-		for _, file := range fork.store.ListUploadBacklog(maxUploadBatch) {
-			requireNoError(t, fork.uploadFile(file))
-		}
-		r.growThrough(3000)
-		r.restart()
-		r.countFailures()
-	})
+	r := newTestReplica(t, s3test.NewDirectoryStorage(t))
+	fork := r.startForkedCopy()
+	fork.writer = firstWriter
+	fork.commitThrough(2000)
+	for _, file := range fork.store.ListUploadBacklog(maxUploadBatch) {
+		requireNoError(t, fork.uploadFile(file))
+	}
+	r.growThrough(3000)
+	r.restart()
+	r.requireWholeHistory()
+}
+
+// The replica keeps running while its directory is copied, so the copy's root names its process.
+func TestForkedCopyReadsNoLaterFileOfTheOriginal(t *testing.T) {
+	t.Parallel()
+	r := newTestReplica(t, s3test.NewDirectoryStorage(t))
+	r.writer = firstWriter
+	fork := r.startForkedCopy()
+	r.writer = firstWriter
+	r.commitThrough(2000)
+	for _, file := range r.store.ListUploadBacklog(maxUploadBatch) {
+		requireNoError(t, r.uploadFile(file))
+	}
+	fork.growThrough(3000)
+	fork.restart()
+	fork.requireWholeHistory()
 }

@@ -110,7 +110,7 @@ func (a *Archive) fetchFrame(height uint64) (frame fetchedFrame, err error) {
 	}
 	for _, file := range slices.Backward(a.caches.files.Values()) {
 		if file.Contains(height) {
-			frame, err = a.fetchFrameOfFile(file.ArchiveFile, height)
+			frame, err = a.fetchFrameOfFile(file.uploadedFile, height)
 			if !isDamage(err) {
 				return frame, err
 			}
@@ -128,7 +128,7 @@ func (a *Archive) fetchFrame(height uint64) (frame fetchedFrame, err error) {
 	return frame, fmt.Errorf("block %d has no intact object, and awaits its repair", height)
 }
 
-func (a *Archive) fetchFrameOfFile(file storage.ArchiveFile, height uint64) (frame fetchedFrame, err error) {
+func (a *Archive) fetchFrameOfFile(file uploadedFile, height uint64) (frame fetchedFrame, err error) {
 	frame.file, err = a.loadFile(file)
 	if err != nil {
 		return frame, err

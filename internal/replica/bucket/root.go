@@ -18,7 +18,7 @@ const rootDirectory = "roots"
 // rootSuffixes name the two copies of a root.
 var rootSuffixes = []string{".a", ".b"}
 
-// root states what a replica has stored. Its size does not grow with the history, apart from a few runs.
+// root states what a replica has stored. Its size does not grow with the history, apart from a few runs and one writer per start.
 // A root stays true, because blocks never change: an old one only covers fewer of them. It is immutable.
 type root struct {
 	Version int    `json:"version"`
@@ -35,6 +35,9 @@ type root struct {
 	LastHeader []byte `json:"last_header"`
 	// GapHeaders has an earlier LastHeader by the height after it, until Blocks has that height.
 	GapHeaders map[uint64][]byte `json:"gap_headers,omitempty"`
+	// Writers has, for each process that has uploaded files, the height after their last. A copy of the network
+	// inherits the root but not the process, so the files that either uploads after the fork are in no root of the other.
+	Writers map[uint64]uint64 `json:"writers"`
 
 	// Runs ascend and are disjoint.
 	Runs []run      `json:"runs"`
@@ -73,11 +76,17 @@ func (r *root) deriveSuccessor(change func(*root)) (*root, error) {
 	next.Blocks, next.Runs, next.Jobs, next.Garbage = slices.Clone(r.Blocks), slices.Clone(r.Runs), slices.Clone(r.Jobs), slices.Clone(r.Garbage)
 	next.Generation, next.FirstTimes = r.Generation+1, map[uint64]int64{}
 	maps.Copy(next.FirstTimes, r.FirstTimes)
-	next.GapHeaders = maps.Clone(r.GapHeaders)
+	next.GapHeaders, next.Writers = maps.Clone(r.GapHeaders), map[uint64]uint64{}
+	maps.Copy(next.Writers, r.Writers)
 	change(&next)
 	encoded, err := json.Marshal(&next)
 	next.setEncoding(encoded)
 	return &next, err
+}
+
+// hasFile accepts a nil root.
+func (r *root) hasFile(file uploadedFile) bool {
+	return r != nil && file.EndHeight <= r.Writers[file.writer]
 }
 
 func (r *root) addBlocks(heights storage.HeightRange, firstTime int64, lastHeader proof.Hash) {

@@ -73,14 +73,14 @@ func (a *Archive) checkSuspectBlock(height uint64) error {
 }
 
 // checkFileAt reads the first file with height. It returns the zero value if there is none.
-func (a *Archive) checkFileAt(height uint64) (storage.ArchiveFile, error) {
+func (a *Archive) checkFileAt(height uint64) (uploadedFile, error) {
 	for file, err := range a.iterateFiles(newRange(height, height+1)) {
 		if err == nil {
 			err = a.checkBlocks(file.HeightRange)
 		}
 		return file, err
 	}
-	return storage.ArchiveFile{}, nil
+	return uploadedFile{}, nil
 }
 
 // checkBlocks reads the stored blocks of examined, and records those that no file has intact.

@@ -21,7 +21,7 @@ func (a *Archive) BoundHeightByTime(time int64) (olderHeight, laterHeight uint64
 	older, later, err := a.findFilesAround(time, current.Blocks[len(current.Blocks)-1])
 	olderHeight, laterHeight = 0, math.MaxUint64
 	var tables errgroup.Group
-	for bound, file := range map[*uint64]storage.ArchiveFile{&olderHeight: older, &laterHeight: later} {
+	for bound, file := range map[*uint64]uploadedFile{&olderHeight: older, &laterHeight: later} {
 		if file.Name != "" && err == nil {
 			*bound = file.EndHeight - 1
 			tables.Go(func() error {
@@ -37,7 +37,7 @@ func (a *Archive) BoundHeightByTime(time int64) (olderHeight, laterHeight uint64
 }
 
 // findFilesAround returns the last file of heights that ends before time and the first that does not, or zero values.
-func (a *Archive) findFilesAround(time int64, heights storage.HeightRange) (older, later storage.ArchiveFile, _ error) {
+func (a *Archive) findFilesAround(time int64, heights storage.HeightRange) (older, later uploadedFile, _ error) {
 	for previous := (storage.HeightRange{}); heights != previous && heights.FirstHeight < heights.EndHeight; {
 		previous = heights
 		files, err := a.probeFiles(heights)
@@ -57,9 +57,9 @@ func (a *Archive) findFilesAround(time int64, heights storage.HeightRange) (olde
 }
 
 // probeFiles returns the files that follow evenly spaced heights, in no order.
-func (a *Archive) probeFiles(heights storage.HeightRange) ([]storage.ArchiveFile, error) {
+func (a *Archive) probeFiles(heights storage.HeightRange) ([]uploadedFile, error) {
 	span := heights.EndHeight - heights.FirstHeight
-	pages := make([][]storage.ArchiveFile, min(timeProbeCount, span))
+	pages := make([][]uploadedFile, min(timeProbeCount, span))
 	var listings errgroup.Group
 	for index := range pages {
 		height := heights.FirstHeight + span*uint64(index)/uint64(len(pages))

@@ -40,7 +40,6 @@ func (a *Archive) advanceUploads() (pause time.Duration, _ error) {
 	return 0, err
 }
 
-// uploadBacklog records the files that succeed, even if others fail.
 func (a *Archive) uploadBacklog() (fileCount int, _ error) {
 	if current := a.root.Load(); len(a.store.ListUploadBacklog(1)) == 0 && (current == nil || a.checkChain(current) == nil) {
 		return 0, nil
@@ -48,7 +47,11 @@ func (a *Archive) uploadBacklog() (fileCount int, _ error) {
 	if _, err := a.refreshRoot(); err != nil {
 		return 0, err
 	}
-	files := a.store.ListUploadBacklog(maxUploadBatch)
+	return a.uploadFiles(a.store.ListUploadBacklog(maxUploadBatch))
+}
+
+// uploadFiles records the files that succeed, even if others fail.
+func (a *Archive) uploadFiles(files []storage.LocalFile) (fileCount int, _ error) {
 	lastHeaders, errs := make([]proof.Header, len(files)), make([]error, len(files))
 	var uploads errgroup.Group
 	uploads.SetLimit(uploadConcurrency)
@@ -71,6 +74,7 @@ func (a *Archive) uploadBacklog() (fileCount int, _ error) {
 				hash := lastHeaders[index].Hash()
 				a.caches.ownHeaders.Add(string(hash[:]), struct{}{})
 				next.addBlocks(file.UsedHeights, file.FirstTime, hash)
+				next.Writers[a.writer] = max(next.Writers[a.writer], file.EndHeight)
 			}
 		}
 	})
@@ -92,29 +96,30 @@ func (a *Archive) uploadFile(file storage.LocalFile) error {
 		return err
 	}
 	slices.Reverse(t.chunks)
+	uploaded := uploadedFile{file.ArchiveFile, a.writer}
 	content, err := file.Open()
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(a.config.Objects.WriteObject(a.ctx, formatFileName(file.ArchiveFile), content, file.SizeBytes), content.Close()); err != nil {
+	if err := errors.Join(a.config.Objects.WriteObject(a.ctx, formatFileName(uploaded), content, file.SizeBytes), content.Close()); err != nil {
 		return err
 	}
-	if err := a.writeTable(formatFileTableName(file.ArchiveFile), t); err != nil {
+	if err := a.writeTable(formatFileTableName(uploaded), t); err != nil {
 		return err
 	}
-	isIntact, err := a.readBackFile(file)
+	isIntact, err := a.readBackFile(uploaded)
 	if err == nil && !isIntact {
-		return fmt.Errorf("%s was read back with other contents than were written", formatFileName(file.ArchiveFile))
+		return fmt.Errorf("%s was read back with other contents than were written", formatFileName(uploaded))
 	}
 	return err
 }
 
-func (a *Archive) readBackFile(file storage.LocalFile) (isIntact bool, _ error) {
-	intact, err := a.verifyFile(file.ArchiveFile, file.HeightRange)
+func (a *Archive) readBackFile(file uploadedFile) (isIntact bool, _ error) {
+	intact, err := a.verifyFile(file, file.HeightRange)
 	if err != nil || !intact.ContainsRange(file.HeightRange) {
 		return false, err
 	}
-	a.caches.verificationTimes.Add(file.Name, time.Now())
+	a.caches.verificationTimes.Add(formatFileTableName(file), time.Now())
 	a.updateDamage(file.HeightRange, nil)
 	return true, nil
 }
@@ -135,22 +140,36 @@ func (a *Archive) maybeEvictSegment() error {
 
 // evictFile deletes a local file once its own object is known to be intact. It uploads the file if that
 // is not so, as when the bucket has its blocks in other files, or has lost the object since.
-func (a *Archive) evictFile(file storage.LocalFile) (err error) {
-	var isIntact bool
-	if verifiedAt, _ := a.caches.verificationTimes.Peek(file.Name); time.Since(verifiedAt) < maxVerificationAge {
-		_, err = a.verifyFileSize(file.ArchiveFile)
-		isIntact, err = err == nil, ignoreDamage(err)
-	} else {
-		isIntact, err = a.readBackFile(file)
-	}
+func (a *Archive) evictFile(file storage.LocalFile) error {
+	isIntact, err := a.isRecordedAndIntact(file.ArchiveFile)
 	if err == nil && !isIntact {
 		_, err = a.refreshRoot()
 	}
 	if err == nil && !isIntact {
-		err = a.uploadFile(file)
+		_, err = a.uploadFiles([]storage.LocalFile{file})
 	}
 	if err != nil {
 		return err
 	}
 	return file.Evict()
+}
+
+// isRecordedAndIntact reports whether a later process could read local from the bucket.
+func (a *Archive) isRecordedAndIntact(local storage.ArchiveFile) (isIntact bool, _ error) {
+	for file, err := range a.iterateFiles(newRange(local.EndHeight-1, local.EndHeight)) {
+		switch verifiedAt, _ := a.caches.verificationTimes.Peek(formatFileTableName(file)); {
+		case err != nil || file.EndHeight > local.EndHeight:
+			return false, err
+		case file.Name != local.Name || !a.root.Load().hasFile(file):
+		case time.Since(verifiedAt) < maxVerificationAge:
+			_, err = a.verifyFileSize(file)
+			isIntact, err = err == nil, ignoreDamage(err)
+		default:
+			isIntact, err = a.readBackFile(file)
+		}
+		if isIntact || err != nil {
+			return isIntact, err
+		}
+	}
+	return false, nil
 }
