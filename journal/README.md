@@ -46,6 +46,7 @@ Each entry has one design decision or measurement: the problem, the options with
 - [Disputes under backlog](disputes.md)
 - [Forgeries under a real ID, and padded evidence](forgeries.md)
 - [An auditor's checkpoint](auditor-checkpoint.md)
+- [Why the auditors fell behind at 300,000 transfers/s](auditor-feeds.md)
 - [The resolver under overload](resolver-throttle.md)
 
 ## Consensus

@@ -97,8 +97,8 @@ func TestRecentMapIsBounded(t *testing.T) {
 	for key := range uint64(103) {
 		recent.setValue(key, 0, false)
 	}
-	if _, found := recent.getValue(98); !found || len(recent.current)+len(recent.previous) > 10 {
-		t.Fatalf("entries are %v and %v, expected the last 5 to 10", recent.current, recent.previous)
+	if _, found := recent.getValue(98); !found || recent.countEntries() > 10 {
+		t.Fatalf("entry count is %d and found is %t, expected the last 5 to 10", recent.countEntries(), found)
 	}
 }
 

@@ -63,7 +63,7 @@ func TestOldObservationsDoNotEvictRecentObservations(t *testing.T) {
 		_, _, _ = tracker.addBlock(1, encodeExportObservation(uint64(id), id, 0), true)
 	}
 	_, suspects, _ := tracker.addBlock(2, encodeExportObservation(0, 255, 0), true)
-	if entryCount := len(tracker.exports.receipts.current) + len(tracker.exports.receipts.previous); len(suspects) != 1 || entryCount > 10 {
+	if entryCount := tracker.exports.receipts.countEntries(); len(suspects) != 1 || entryCount > 10 {
 		t.Fatalf("tracker has %d suspects and %d entries, expected 1 and at most 10", len(suspects), entryCount)
 	}
 }

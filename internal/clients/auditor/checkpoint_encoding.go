@@ -134,9 +134,9 @@ func (t *pathTracker) decodeState(reader *codec.Reader) {
 
 func (m *recentMap[V]) appendState(buffer []byte, appendValue func([]byte, V) []byte) []byte {
 	buffer = appendWords(buffer, m.evictedCount)
-	for _, entries := range []map[uint64]V{m.previous, m.current} {
-		buffer = codec.AppendCount(buffer, len(entries))
-		for key, value := range entries {
+	for _, entries := range []*hashTable[V]{m.previous, m.current} {
+		buffer = codec.AppendCount(buffer, entries.length)
+		for key, value := range entries.listEntries() {
 			buffer = appendValue(appendWords(buffer, key), value)
 		}
 	}
@@ -146,11 +146,9 @@ func (m *recentMap[V]) appendState(buffer []byte, appendValue func([]byte, V) []
 // decodeState evicts what exceeds the capacity, which may be lower than that of the saved map.
 func (m *recentMap[V]) decodeState(reader *codec.Reader, decodeValue func(*codec.Reader) V) {
 	m.evictedCount = reader.ReadUint64()
-	for _, entries := range []*map[uint64]V{&m.previous, &m.current} {
-		count := reader.ReadCount("entry", reader.Len())
-		*entries = make(map[uint64]V, min(count, m.capacity/2))
-		for range count {
-			m.setValue(reader.ReadUint64(), decodeValue(reader), entries == &m.previous)
+	for _, isPrevious := range []bool{true, false} {
+		for range reader.ReadCount("entry", reader.Len()) {
+			m.setValue(reader.ReadUint64(), decodeValue(reader), isPrevious)
 		}
 	}
 }

@@ -3,21 +3,28 @@ package auditor
 // recentMap keeps at least the capacity/2 entries that were set last.
 type recentMap[V any] struct {
 	capacity          int
-	current, previous map[uint64]V
+	current, previous *hashTable[V]
 	// evictedCount is the number of entries that were evicted, or dropped by setOldValue.
 	evictedCount uint64
 }
 
 func newRecentMap[V any](capacity int) recentMap[V] {
-	return recentMap[V]{capacity: capacity, current: map[uint64]V{}, previous: map[uint64]V{}}
+	return recentMap[V]{capacity: capacity, current: newHashTable[V](), previous: newHashTable[V]()}
+}
+
+// findValue returns nil if key is absent.
+func (m *recentMap[V]) findValue(key uint64) *V {
+	if value := m.current.findValue(key); value != nil {
+		return value
+	}
+	return m.previous.findValue(key)
 }
 
 func (m *recentMap[V]) getValue(key uint64) (value V, found bool) {
-	value, found = m.current[key]
-	if !found {
-		value, found = m.previous[key]
+	if stored := m.findValue(key); stored != nil {
+		return *stored, true
 	}
-	return value, found
+	return value, false
 }
 
 // prefetchCount is the number of keys whose entries are loaded together.
@@ -25,14 +32,15 @@ const prefetchCount = 64
 
 // prefetchKey loads the entry of key into the CPU's cache. In a loop of its own, the misses overlap.
 func (m *recentMap[V]) prefetchKey(key uint64) {
-	_, _ = m.current[key], m.previous[key]
+	m.current.prefetchKey(key)
+	m.previous.prefetchKey(key)
 }
 
-func (m *recentMap[V]) countEntries() int { return len(m.current) + len(m.previous) }
+func (m *recentMap[V]) countEntries() int { return m.current.length + m.previous.length }
 
 func (m *recentMap[V]) deleteKey(key uint64) {
-	delete(m.current, key)
-	delete(m.previous, key)
+	m.current.deleteKey(key)
+	m.previous.deleteKey(key)
 }
 
 // setValue sets the value of key. With isOld, it drops a new key rather than evict an entry.
@@ -41,14 +49,14 @@ func (m *recentMap[V]) setValue(key uint64, value V, isOld bool) {
 		m.setOldValue(key, value)
 		return
 	}
-	delete(m.previous, key)
-	if len(m.current) >= m.capacity/2 {
-		m.evictedCount += uint64(len(m.previous))
-		// A cleared map keeps its tables, and each refill splits more of them.
-		m.current, m.previous = map[uint64]V{}, m.current
-		delete(m.previous, key)
+	m.previous.deleteKey(key)
+	if m.current.length >= m.capacity/2 {
+		m.evictedCount += uint64(m.previous.length)
+		m.previous.deleteAll()
+		m.current, m.previous = m.previous, m.current
+		m.previous.deleteKey(key)
 	}
-	m.current[key] = value
+	m.current.setValue(key, value)
 }
 
 // addKey sets key to the zero value.
@@ -60,10 +68,10 @@ func (m *recentMap[V]) addKey(key uint64) (isNew bool) {
 }
 
 func (m *recentMap[V]) setOldValue(key uint64, value V) {
-	if _, found := m.current[key]; found {
-		m.current[key] = value
-	} else if _, found := m.previous[key]; found || len(m.previous) < m.capacity/2 {
-		m.previous[key] = value
+	if stored := m.findValue(key); stored != nil {
+		*stored = value
+	} else if m.previous.length < m.capacity/2 {
+		m.previous.setValue(key, value)
 	} else {
 		m.evictedCount++
 	}

@@ -13,7 +13,6 @@ func measureHeap() float64 {
 }
 
 func TestFullRecentMapStopsGrowing(t *testing.T) {
-	// A generation fills the runtime's hash tables almost to the load at which they split.
 	const generationSize, generationCount = 64 * 855, 40
 	emptyBytes, entries, key := measureHeap(), newRecentMap[versionRange](2*generationSize), uint64(0)
 	addGenerations := func(count int) (usedBytes float64) {
