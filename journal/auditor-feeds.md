@@ -4,7 +4,7 @@
 
 In [the 10 minutes on cluster L](cluster-rate.md#after-the-work-on-cost), one auditor fell 156 s behind and skipped pruned blocks, and the other ended 34 s behind.
 
-**Our first guess was the CPU time, and it was wrong.** The auditors used 1.1 and 1.4 cores, on machines that were 30 and 37% idle. The logs and profiles show a state that a feed could enter but not leave:
+**Our first guess was the CPU time, and it was wrong.** The auditors used 1.1 and 1.4 cores, on machines that were 30 and 37% idle. The logs, the profiles and the code show a state that a feed could enter but not leave:
 
 1. The busiest ledger produced several pages of 1 MiB per poll. After a page that did not gain on it, the feed slept, or changed replicas.
 2. A replica cached observations only for 5 s after a query, and only 128 blocks, which is about 7 s there. So the new replica read its archive.
@@ -36,11 +36,11 @@ A lookup in a Go map has three dependent cache misses, which a loop of lookups o
 | Linear probing | 932; 835 | 148; 146 | 104; 1,835 |
 
 A third of the rest is the prefetches, and a seventh SipHash. The limit is about 300 ns: three cache misses that overlap, and four hashes. On the cluster a whole auditor took 3.6 µs per transfer with the
-Go maps, of which these tables are about half. That extrapolates to 1.8 cores at 500,000/s before this change. The tables stop growing at `--max-receipts`, and a full one reuses its memory.
+Go maps, of which these tables are about half, by a local profile. That extrapolates to 1.8 cores at 500,000/s before this change. The tables stop growing at `--max-receipts`, and a full one reuses its memory.
 
 ## Measured
 
-**We could not reproduce the stall on 8 cores.** The ledgers there are too small, and a machine with idle time has five times the budget. With two ledgers at about 45,000 transfers/s, an auditor that was paused for 35 s
+**We could not reproduce the stall on 8 cores.** The ledgers there are too small, and a machine with idle time has five times the budget. With two ledgers at 44,000 to 50,000 transfers/s, an auditor that was paused for 35 s
 was current again after 8 to 12 s, both before and after the change to the feeds, in one run each. It then took 0.85 µs per observation of the real workload, with the Go maps.
 `TestFeedCatchesUpAlthoughArchivesAreSlowerThanLedger` models archives at half the ledger's rate.
 
