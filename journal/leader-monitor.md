@@ -80,3 +80,30 @@ link, whose tunnel needs the same cores, was the limit. With one replica cut off
 
 Not built: letting the leader decide and hand over, which needs its own backoff, and one detector for all kinds of slowness. Silence, slow rounds, late proposals and a slowly served backlog have
 different evidence, and each has a fault test that the others miss.
+
+## One comparison of all peers
+
+An independent review of the rule above found these faults:
+
+| Fault | Effect |
+|---|---|
+| Its samples were the statuses, 2 s apart, and one fast sample restarted the period. | It needed 4 to 6 s at best, and 9 s on a cluster. |
+| Any earlier timeout doubled the period. | The successor of a cut-off leader was kept twice as long. |
+| One fast sample also erased the learned cost of leading. | The endless rotation could return with any noise. |
+| That cost was learned at the moment of a suspicion, and had no other expiry. | Three leaders that had each been slow once raised the tolerance for the fourth. |
+| It compared times, and not times for the same blocks. | A follower that was falling behind took itself for fast, and was the second voice for a liar. |
+| A ratio of 1.7 was tolerated for good. | A leader near its limit then has a growing backlog. |
+
+The pings that measure distances now carry the comparison, for execution and for round trips, and for all three peers. One sum of the excess over 1.5 replaces the threshold, the period and its backoff.
+
+| Case in the tests | Before | Now |
+|---|---|---|
+| The leader executes at half the speed | Replaced within 7 s | Within 3.5 s |
+| So does its successor | A further 6 s or more | Skipped at once |
+| The leader's links take twice as long as the others | Kept | Replaced within 6 s, of which up to 2 are the wait for a ping |
+| Leading itself halves the speed | 4 view changes | 3, also with 3 fast seconds in every 20 |
+
+A liar cannot cause a change alone, and cannot hide slow execution of another replica. It can hide a slow link by answering as late, which makes it a second slow replica: then no leader would be faster.
+
+We rejected a single measure without reports, "the ledger has a backlog while my stages are idle". It would also cover admission and bandwidth. But it is true under any leader when distance, a full
+channel or an overloaded shared machine limits the ledger, so each of those would cost view changes at the worst moment.

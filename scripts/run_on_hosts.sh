@@ -29,7 +29,7 @@ USAGE
 }
 
 # The samples omit the per-peer and per-bucket series, and counters that are zero.
-sampled_metrics='^(tessera_(ready|leader|view|height|snapshot_height|pending_requests|loop_busy_seconds_total|records|'
+sampled_metrics='^(tessera_(ready|leader|view|height|snapshot_height|pending_requests|(loop|stage)_busy_seconds_total|leader_suspicions_total|records|'
 sampled_metrics+='(replica|consensus|channel|transport)_events_total|channel_backlog_bytes)|process_(cpu_seconds_total|resident_memory_bytes))[{ ]'
 
 run_tessera() { "$plan_directory/tessera" "$@"; }

@@ -90,7 +90,8 @@ type Replica struct {
 	// preparedPoint identifies the last block that maybePrepareCommit has taken.
 	preparedPoint *eventloop.ReadPoint
 	// counters holds those that no component counts.
-	counters Counters
+	counters        Counters
+	suspicionCounts map[string]uint64
 }
 
 // HandlePeerMessage records a frame from an authenticated replica, and keeps it.
@@ -226,6 +227,10 @@ func (r *Replica) inspectTables() clock.Instant {
 
 // followView hands pending input to the leader of a new view.
 func (r *Replica) followView() {
+	if suspicion := r.core.TakeSuspicion(); suspicion != nil {
+		r.suspicionCounts[suspicion.Reason]++
+		r.loop.Logger().Info("suspected the leader", "view", suspicion.View, "reason", suspicion.Reason, "ratio", suspicion.Ratio)
+	}
 	view := r.core.View()
 	r.endpoint.LimitForwards(r.core.CongestionWindow())
 	r.endpoint.SetView(r.loop.Now(), view)

@@ -36,7 +36,7 @@ func New(config Config, host Host, store Store, now clock.Reading) (*Replica, er
 	config.ConfirmedTime = cmp.Or(config.ConfirmedTime, new(atomic.Int64))
 	options := &config.Options
 	r := &Replica{config: config, host: host, store: store, loop: eventloop.New(config.ID, host, config.Logger, now), idleSyncAt: clock.Never}
-	r.heads = heads.LoadSet(store)
+	r.heads, r.suspicionCounts = heads.LoadSet(store), map[string]uint64{}
 	r.engine = execution.New(r.loop, execution.Config{
 		Ledger: ledger.Config{
 			ID: config.ID.Ledger, Genesis: config.Genesis, Keyring: config.Keyring, VerifyAuditor: config.VerifyAuditor,

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"strings"
 	"time"
 
@@ -126,6 +127,8 @@ type Statistics struct {
 	FaultyLedgerCount int
 	SnapshotHeight    uint64
 	RequireConfirmed  bool
+	// SuspicionCounts is by consensus.OwnSuspicion.Reason.
+	SuspicionCounts map[string]uint64
 }
 
 // Statistics returns the current sizes, in time linear in the number of ledgers.
@@ -134,7 +137,7 @@ func (r *Replica) Statistics() Statistics {
 	return Statistics{
 		Records: summary.Records, Channels: r.queries.ListChannelBacklogs(),
 		FaultyLedgerCount: summary.Faulty.Len(), SnapshotHeight: r.store.SnapshotHeight(),
-		RequireConfirmed: summary.Policy.RequireConfirmed,
+		RequireConfirmed: summary.Policy.RequireConfirmed, SuspicionCounts: maps.Clone(r.suspicionCounts),
 	}
 }
 

@@ -22,7 +22,7 @@ Such a ledger keeps committing. A backlog that reaches the followers still repla
 Neither can pass the bound of 11 s, which does not depend on the monitor. A review suspected that the allowance for a follower's own stall adds 1.9 s to it. That allowance postpones
 only the view timer, from 8 to 9.9 s, and not the censorship timer: `TestLeaderOfAnyPaceDelaysAnInputByAtMostElevenSeconds`. Time in which the followers themselves are paused is not counted.
 `TestLeaderWhoseUplinkIsSlowFromItsFirstProposalIsReplaced` is expected to fail. Its worst latency is 1.5 s.
-`TestLeaderThatIsTwiceAsSlowAsItsFollowersIsReplaced` is expected to fail too.
+`TestLeaderThatIsTwiceAsSlowAsItsFollowersIsReplaced` failed too, until [followers compared their peers](../leader-monitor.md#one-comparison-of-all-peers).
 
 **Faults 15 s apart.** Each timeout doubles the ping timeout for 20 s, so that a busy host does not keep changing leaders. Three pauses in the simulator
 cost 0.6, 1.0 and 1.0 s. That is unchanged (`TestSecondSilentLeaderIsReplacedWithinTwoSeconds`).

@@ -57,17 +57,17 @@ type Core struct {
 	// partialFailureCount is the result of recordLockKind.
 	partialFailureCount uint64
 
-	stages   [eventloop.StageCount]stage
-	round    round
-	peers    [proof.ReplicaCount]peer
-	buffer   blockBuffer
-	fetch    fetchState
-	start    startState
-	timers   timers
-	pace     paceState
-	monitor  leaderMonitor
-	distance distancePing
-	counters Counters
+	stages     [eventloop.StageCount]stage
+	round      round
+	peers      [proof.ReplicaCount]peer
+	buffer     blockBuffer
+	fetch      fetchState
+	start      startState
+	timers     timers
+	pace       paceState
+	monitor    leaderMonitor
+	comparison comparisonPing
+	counters   Counters
 	// suspension and rejection say why the replica does not prepare.
 	suspension, rejection error
 	// err halts the Core permanently.
@@ -94,6 +94,7 @@ type peer struct {
 	reachableUntil time.Duration
 	// roundTrip follows the lowest recent one, or is 0.
 	roundTrip time.Duration
+	speed     peerSpeed
 	transfer  transferState
 	serving   servingState
 }
@@ -153,6 +154,7 @@ func (c *Core) HandleMessage(now clock.Reading, from uint8, encoded []byte) {
 		return
 	}
 	c.peers[from].isDisconnected = false
+	c.peers[from].speed.receivedBytes += len(encoded)
 	c.peers[from].reachableUntil = c.timers.elapsed + missedStatusLimit*c.options.StatusInterval
 	if from == c.Leader() {
 		c.monitor.heardAt = c.timers.elapsed

@@ -11,9 +11,6 @@ import (
 // and never if the leader is merely slow. A follower of a busy ledger therefore compares the
 // leader with itself and with the other followers. Whatever slows all four alike, such as a
 // loaded host or long links, raises the allowances too.
-//
-// A timeout is permanent, so rare false ones would add up to a view change. The monitor
-// sends a Suspicion instead, which expires, and times out only if another follower shares it.
 const (
 	// A ledger is busy after busyBlockCount blocks, each within maxBusyInterval of its parent.
 	busyBlockCount  = 16
@@ -33,7 +30,6 @@ const (
 	minSlowRoundCount = 5
 	verySlowDelay     = 300 * time.Millisecond
 
-	suspicionLifetime = time.Second
 	// Each timeout doubles the ping timeout and slowPeriod for suspicionBackoffDuration.
 	maxSuspicionBackoffCount = 4
 	suspicionBackoffDuration = 20 * time.Second
@@ -58,26 +54,19 @@ type leaderMonitor struct {
 	// roundTrip averages the replies of the other followers.
 	roundTrip time.Duration
 	proposals proposalDelays
-	execution executionSample
-	// slowLeaderRatios has the ratio of execution times at which this replica has suspected each one, or 0.
-	slowLeaderRatios [proof.ReplicaCount]float64
 
 	// slowTime rises with each slow round, and falls twice as fast with each other one.
 	slowTime time.Duration
 	// wasBusy says whether the ledger was busy when slowTime was last 0.
 	wasBusy bool
 	// suspicions holds the last one of each replica, this one included.
-	suspicions [proof.ReplicaCount]recordedSuspicion
+	suspicions   [proof.ReplicaCount]recordedSuspicion
+	newSuspicion *OwnSuspicion
 
 	// fastRoundCount is the fast rounds minus the slow ones since the last timeout, and stays at fastRoundLimit.
 	fastRoundCount int
 	backoffCount   int
 	backoffEnd     time.Duration
-}
-
-type recordedSuspicion struct {
-	view   uint64
-	expiry time.Duration
 }
 
 func (c *Core) pingPeers(includesLeader bool) {
@@ -121,7 +110,8 @@ func (c *Core) monitorRound(s *slot, interval time.Duration) {
 	// The leader needs only the two fastest followers, so at most one follower waits for another.
 	// The leader may take as long again as this replica did.
 	delay := c.timers.elapsed - s.startedAt - 2*s.workTime
-	isSlow := delay > minRoundDelay+roundTripMultiple*m.roundTrip
+	allowedDelay := minRoundDelay + roundTripMultiple*m.roundTrip
+	isSlow := delay > allowedDelay
 	// workTime is measured only from the second slow round on, so a small first delay may be own work.
 	// A long delay renews roundTrip even if that excuses it, since the estimate may date from an earlier load.
 	if (isSlow && m.slowTime > 0 || delay > minPingTimeout) && c.timers.elapsed-m.pingedAt >= minPingTimeout {
@@ -139,7 +129,7 @@ func (c *Core) monitorRound(s *slot, interval time.Duration) {
 	}
 	m.slowTime = min(m.slowTime+c.weighSlowRound(interval, delay), limit)
 	if m.slowTime == limit {
-		c.suspectLeader(&c.counters.SlowLeaderSuspicions)
+		c.suspectLeader(slowRounds, float64(delay)/float64(allowedDelay))
 	}
 }
 
@@ -182,35 +172,13 @@ func (c *Core) monitorSilence() {
 	case c.awaitsPingReply():
 		isOverdue := c.confirmTimeout(c.getPingDeadline())
 		if isOverdue {
-			c.suspectLeader(&c.counters.SilentLeaderSuspicions)
+			c.suspectLeader(silentLeader, 0)
 		}
 	case m.heardAt > c.timers.lastCommit+maxBusyInterval:
 		m.expectsBlock = false
 	default:
 		c.pingPeers(true)
 	}
-}
-
-func (c *Core) suspectLeader(cause *uint64) {
-	*cause++
-	suspicion := &Suspicion{View: c.state.View}
-	c.handleSuspicion(c.index, suspicion)
-	c.broadcastMessage(suspicion)
-}
-
-func (c *Core) handleSuspicion(from uint8, suspicion *Suspicion) {
-	c.monitor.suspicions[from] = recordedSuspicion{suspicion.View, c.timers.elapsed + suspicionLifetime}
-}
-
-// isSuspicionShared reports whether this replica and another one suspect the leader, or the other has timed out.
-func (c *Core) isSuspicionShared() bool {
-	var suspecting proof.SignerSet
-	for index, recorded := range c.monitor.suspicions {
-		if recorded.view == c.state.View && recorded.expiry > c.timers.elapsed || c.peers[index].requestedView > c.state.View {
-			suspecting |= 1 << index
-		}
-	}
-	return suspecting.Contains(c.index) && suspecting.Len() >= weakQuorumSize
 }
 
 func (m *leaderMonitor) recordTimeout(now time.Duration) {

@@ -113,8 +113,8 @@ func (c *Core) maybeRenewReports() {
 	if last == nil || last.reportedHeight == c.CommittedHeight() || c.hasCertificateOfView() || c.getLockedHeight() > c.CommittedHeight() {
 		return
 	}
-	reports := c.selectReports()
-	if lock := findHighestLock(reports); lock != nil && lock.BlockHash == last.block.Hash() {
+	// The old leader's report may have arrived meanwhile, with a longer chain.
+	if reports := c.selectReportsFor(last.block); reports != nil {
 		c.broadcastProposal(last, &Proposal{View: c.state.View, Parent: c.committed, Reports: reports, Block: last.block})
 	}
 }

@@ -47,7 +47,27 @@ func (c *Core) handleReport(from uint8, report *Report) {
 
 // selectReports returns a quorum of reports, or nil. It prefers the highest locks, so that
 // no replica's reads wait for a block that nobody proposes again.
-func (c *Core) selectReports() (reports []SignedReport) {
+func (c *Core) selectReports() []SignedReport { return takeQuorum(c.listUsableReports()) }
+
+// selectReportsFor returns a quorum of reports whose highest lock is that of block, or nil.
+func (c *Core) selectReportsFor(block *Block) []SignedReport {
+	reports := c.listUsableReports()
+	first := slices.IndexFunc(reports, func(report SignedReport) bool { return report.Lock != nil && report.Lock.BlockHash == block.Hash() })
+	if first < 0 {
+		return nil
+	}
+	return takeQuorum(reports[first:])
+}
+
+func takeQuorum(reports []SignedReport) []SignedReport {
+	if len(reports) < proof.QuorumSize {
+		return nil
+	}
+	return reports[:proof.QuorumSize]
+}
+
+// listUsableReports starts with the highest lock.
+func (c *Core) listUsableReports() (reports []SignedReport) {
 	for index := range uint8(proof.ReplicaCount) {
 		if c.isReportUsable(index) {
 			report := c.peers[index].report.Signed
@@ -58,10 +78,7 @@ func (c *Core) selectReports() (reports []SignedReport) {
 			reports = slices.Insert(reports, position, report)
 		}
 	}
-	if len(reports) < proof.QuorumSize {
-		return nil
-	}
-	return reports[:proof.QuorumSize]
+	return reports
 }
 
 // isReportUsable fetches the blocks of the report's lock that the replica lacks.

@@ -29,7 +29,7 @@ func (c *Core) broadcastStatus() {
 	if !c.start.isFinished {
 		status.Challenge = c.start.challenge
 	} else {
-		status.Challenge = c.maybeStartDistancePing()
+		status.Challenge = c.maybeStartComparison()
 	}
 	c.broadcastMessage(status)
 }
@@ -44,10 +44,7 @@ func (c *Core) handleStatus(from uint8, status *Status) {
 	}
 	sender.transfer.recordResponse(status.Response, c.timers.elapsed)
 	c.recordPingResponse(from, status.Response)
-	c.recordDistance(from, status.Response)
-	if from == c.Leader() {
-		c.compareExecutionTime(status.ExecutionTime)
-	}
+	c.comparePeer(from, status)
 	c.recordJoin(from, status)
 	c.recordStartAnswer(from, status)
 	// The reply to a ping must not overtake a fetch response, or the peer takes that for lost.

@@ -182,6 +182,8 @@ func (c *Core) maybeResend() {
 		c.broadcastStatus()
 		c.resendNonces()
 		c.resendAdoptionQuery()
+	} else if c.needsExtraComparison() {
+		c.broadcastStatus()
 	}
 	if isResendDue || isStatusDue && !t.isWaiting {
 		c.postponeResend()

@@ -109,4 +109,5 @@ func (c *Core) enterView(view uint64) {
 	c.maybeBeginSlowStart()
 	c.startRound()
 	c.revertUnlockedBlocks()
+	c.judgeNewLeader()
 }

@@ -73,6 +73,9 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	output.writeFields("replica_events_total", "Client and block activity.", prometheus.CounterValue, sample.Counters)
 	output.writeFields("consensus_events_total", "Consensus activity.", prometheus.CounterValue, sample.Consensus)
 	output.writeFields("channel_events_total", "Channel activity.", prometheus.CounterValue, sample.Channel)
+	for reason, count := range sample.SuspicionCounts {
+		output.write("leader_suspicions_total", "Suspicions of the leader, by reason.", prometheus.CounterValue, float64(count), prometheus.Labels{"kind": reason})
+	}
 	for _, backlog := range sample.Channels {
 		peer := prometheus.Labels{"peer": strconv.Itoa(int(backlog.Peer))}
 		output.write("channel_backlog_bytes", "Bytes that a peer ledger has not acknowledged.", prometheus.GaugeValue, float64(backlog.Bytes), peer)

@@ -41,6 +41,38 @@ func TestLeaderWhoseUplinkIsSlowFromItsFirstProposalIsReplaced(t *testing.T) {
 	})
 }
 
+// The followers' own round trips excuse this leader's rounds, so only the comparison of links finds it.
+func TestLeaderThatIsTwiceAsSlowAsItsFollowersIsReplaced(t *testing.T) {
+	t.Parallel()
+	for _, linkDelay := range []time.Duration{39 * time.Millisecond, 40 * time.Millisecond, 41 * time.Millisecond} {
+		runWhileBusy(t, linkDelay.String(), func(s *busyScenario) {
+			s.delayPackets(func() time.Duration { return linkDelay }, func(p *Packet) bool {
+				return p.Frame != nil && p.From.ID.Ledger == source && p.To.ID.Ledger == source
+			})
+			s.measureWorstLatency(5 * time.Second)
+			s.delayLink(s.FindLeader(source), linkDelay)
+			s.measureWorstLatency(6 * time.Second)
+			s.expectViewChanges(1)
+			s.measureWorstLatency(20 * time.Second)
+			s.expectViewChanges(1)
+		})
+	}
+}
+
+func TestSuccessorThatHasBeenSilentIsSkipped(t *testing.T) {
+	t.Parallel()
+	runWhileBusy(t, "source", func(s *busyScenario) {
+		replicas := s.Replicas(source)
+		replicas[1].Pause()
+		s.measureWorstLatency(12 * time.Second)
+		replicas[0].SyncDuration = 60 * time.Millisecond
+		worst := s.measureWorstLatency(6 * time.Second)
+		s.expect(worst <= 600*time.Millisecond, "the worst latency is %v, expected at most 600ms", worst)
+		s.expectViewChanges(2)
+		s.expect(replicas[2].Status().Consensus.SilentLeaderSuspicions == 0, "replica 2 has waited for the silent successor")
+	})
+}
+
 func TestEquallySlowUplinksChangeTheViewOnce(t *testing.T) {
 	t.Parallel()
 	runWhileBusy(t, "source", func(s *busyScenario) {

@@ -59,18 +59,28 @@ func TestSlowExecutionReplacesLeader(t *testing.T) {
 		isSlow             func(*node) bool
 		expectedView       uint64
 	}{
-		{"a leader of half the speed is replaced", 7 * time.Second, 40 * time.Millisecond, isFirst, 1},
+		{"a leader of half the speed is replaced", 3500 * time.Millisecond, 40 * time.Millisecond, isFirst, 1},
 		{"its fast successor is kept", time.Minute, 40 * time.Millisecond, isFirst, 1},
-		{"its slow successor is replaced too", time.Minute, 40 * time.Millisecond, func(n *node) bool { return n.index < 2 }, 2},
+		{"its slow successor is skipped", 3500 * time.Millisecond, 40 * time.Millisecond, func(n *node) bool { return n.index < 2 }, 2},
+		{"the one after that is kept", time.Minute, 40 * time.Millisecond, func(n *node) bool { return n.index < 2 }, 2},
 		{"a slow leader that is mostly idle is kept", time.Minute, 100 * time.Millisecond, isFirst, 0},
 		{"one fast follower replaces nobody", time.Minute, 40 * time.Millisecond, func(n *node) bool { return n.index < 3 }, 0},
 		{"equal machines keep their leader", time.Minute, 40 * time.Millisecond, func(*node) bool { return true }, 0},
-		{"if leading halves the speed, each replica has one turn", 2 * time.Minute, 40 * time.Millisecond, func(n *node) bool { return n.core.IsLeader() }, 4},
+		{"if leading halves the speed, the fourth leader is kept", 2 * time.Minute, 40 * time.Millisecond, func(n *node) bool { return n.core.IsLeader() }, 3},
+		{"its occasional fast seconds start no new rotation", 2 * time.Minute, 40 * time.Millisecond, func(n *node) bool {
+			return n.core.IsLeader() && n.core.timers.elapsed%(20*time.Second) < 17*time.Second
+		}, 3},
+		{"a leader that is slow for 1.5 s in every 5 is kept", time.Minute, 40 * time.Millisecond, func(n *node) bool {
+			return n.index == 0 && n.core.timers.elapsed%(5*time.Second) < 1500*time.Millisecond
+		}, 0},
 	} {
-		c := newClusterWithOptions(t, Options{LargeBlockBytes: 1})
-		c.runWithExecutionTimes(test.duration, test.interval, slowIf(test.isSlow))
-		if core := c.nodes[3].core; core.View() != test.expectedView || core.CommittedHeight() < uint64(test.duration/test.interval/2) {
-			t.Errorf("%s: the view is %d at height %d, expected view %d and a block per interval", test.name, core.View(), core.CommittedHeight(), test.expectedView)
-		}
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			c := newClusterWithOptions(t, Options{LargeBlockBytes: 1})
+			c.runWithExecutionTimes(test.duration, test.interval, slowIf(test.isSlow))
+			if core := c.nodes[3].core; core.View() != test.expectedView || core.CommittedHeight() < uint64(test.duration/test.interval/2) {
+				t.Errorf("the view is %d at height %d, expected view %d and a block per interval", core.View(), core.CommittedHeight(), test.expectedView)
+			}
+		})
 	}
 }
