@@ -136,7 +136,8 @@ func (e *Endpoint) selectEntries(maxBytes, roundRobinBytes int) (selected []*ent
 		}
 		selected, selectedBytes = append(selected, c.current), selectedBytes+len(c.current.Encoded)
 		c.peer.advancePositions(c.current.Delivery)
-		if c.findNext(); c.current != nil {
+		c.findNext()
+		if c.current != nil {
 			active = append(active, c)
 		}
 	}
