@@ -25,6 +25,9 @@ The first auditor entered that state in its first seconds. The second had a lag 
 
 A feed also no longer sleeps after a full page, and archive reads check no signatures. Feeds, backfills and scans omit the leader, except in a retry.
 
+Both auditors had also started together, and so saved their checkpoints in the same second. Their machines had two replicas of the same seven ledgers, and one of those that we looked at fell from 33 to
+about 17 blocks a second for 2 s. Auditors now stagger their checkpoints, and a large file is synced every 8 MiB. The gain of that was not measured.
+
 ## The tables
 
 A lookup in a Go map has three dependent cache misses, which a loop of lookups overlapped only partly. A table with linear probing can prefetch an entry directly.

@@ -14,6 +14,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/durable"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -26,8 +27,10 @@ const (
 
 // runCheckpoints saves a checkpoint once per checkpointInterval, and a last one when ctx ends.
 func (a *auditor) runCheckpoints(ctx context.Context, network receipt.NetworkID) {
-	for ctx.Err() == nil {
-		timing.Sleep(ctx, checkpointInterval)
+	// A checkpoint pauses all feeds and loads the disk, so auditors that start together save theirs at different times.
+	offset := checkpointInterval * time.Duration(a.options.FirstReplica) / (2 * proof.ReplicaCount)
+	for delay := checkpointInterval - offset; ctx.Err() == nil; delay = checkpointInterval {
+		timing.Sleep(ctx, delay)
 		err := a.saveCheckpoint(network)
 		if err != nil {
 			a.logger.Warn("cannot save a checkpoint; the next start rereads the blocks since the last one", "error", err)

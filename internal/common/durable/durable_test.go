@@ -1,6 +1,7 @@
 package durable
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"io/fs"
@@ -63,6 +64,16 @@ func TestReplaceFileDoesNotChangeAnOpenFile(t *testing.T) {
 	requireOnlyFile(t, path, "next", 0o644)
 	if content, err := io.ReadAll(previous); err != nil || string(content) != "previous" {
 		t.Errorf("the open file has %q with error %v, expected the previous content", content, err)
+	}
+}
+
+func TestLargeFileIsWrittenWhole(t *testing.T) {
+	path, content := filepath.Join(t.TempDir(), "large"), bytes.Repeat([]byte("1234567"), 3<<20)
+	if err := ReplaceFile(path, content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if actual, err := os.ReadFile(path); err != nil || !bytes.Equal(actual, content) {
+		t.Errorf("the file has %d bytes with error %v, expected the %d that were written", len(actual), err, len(content))
 	}
 }
 

@@ -34,6 +34,19 @@ func RemoveTemporaryFiles(directoryPath string) {
 	}
 }
 
+// writeInSyncedParts bounds the writes behind which other processes' syncs wait. The caller syncs the last part.
+func writeInSyncedParts(file *os.File, content []byte) (err error) {
+	const partBytes = 8 << 20
+	for ; len(content) > partBytes && err == nil; content = content[partBytes:] {
+		_, err = file.Write(content[:partBytes])
+		err = errors.Join(err, file.Sync())
+	}
+	if err == nil {
+		_, err = file.Write(content)
+	}
+	return err
+}
+
 func publishFile(path string, content []byte, mode fs.FileMode, publish func(from, to string) error) error {
 	directoryPath := filepath.Dir(path)
 	if err := CreateDirectory(directoryPath); err != nil {
@@ -44,8 +57,7 @@ func publishFile(path string, content []byte, mode fs.FileMode, publish func(fro
 		return err
 	}
 	defer func() { _ = os.Remove(file.Name()) }() // It is already gone after a rename.
-	_, err = file.Write(content)
-	err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close())
+	err = errors.Join(writeInSyncedParts(file, content), file.Chmod(mode), file.Sync(), file.Close())
 	if err != nil {
 		return err
 	}
