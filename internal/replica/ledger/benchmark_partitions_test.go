@@ -86,7 +86,7 @@ func replayWorkloadBlocks(b *testing.B, target *node, blocks []workloadBlock) {
 	for index, block := range blocks {
 		position := index - (len(blocks) - *benchmarkRoundCount)
 		threadCount := benchmarkThreadCounts[max(position, 0)/blocksPerTurn%len(benchmarkThreadCounts)]
-		target.ThreadCount, output = threadCount, bufferedOutput{output.data[:0], output.messages[:0], output.indexKeys[:0]}
+		target.ThreadCount, output = threadCount, bufferedOutput{output.data[:0], output.events[:0], output.messages[:0], output.indexKeys[:0]}
 		target.SetMinParallelBytes(1)
 		if threadCount == 0 && position >= 0 {
 			target.SetMinParallelBytes(math.MaxInt)

@@ -33,16 +33,16 @@ const evictionBytes = 2 << 20
 
 // bufferedOutput copies a block's effects into reused buffers, as a replica does.
 type bufferedOutput struct {
-	data      []byte
-	messages  []sentMessage
-	indexKeys []uint64
+	data, events []byte
+	messages     []sentMessage
+	indexKeys    []uint64
 }
 
 func (o *bufferedOutput) SendMessage(to label.LedgerID, encoded []byte, _ bool) {
 	o.data = append(o.data, encoded...)
 	o.messages = append(o.messages, sentMessage{to: to, encoded: o.data[len(o.data)-len(encoded):]})
 }
-func (o *bufferedOutput) EmitEvent(encoded []byte) { o.data = append(o.data, encoded...) }
+func (o *bufferedOutput) EmitEvent(encoded []byte) { o.events = append(o.events, encoded...) }
 func (o *bufferedOutput) AddIndexKey(key uint64)   { o.indexKeys = append(o.indexKeys, key) }
 
 func readThreadTime(b *testing.B) time.Duration { return readClock(b, unix.CLOCK_THREAD_CPUTIME_ID) }
@@ -110,7 +110,7 @@ func runWorkloadBenchmark(b *testing.B, mix workloadMix, roundSize int) {
 		target.SetMinParallelBytes(math.MaxInt)
 	}
 	w.runBlock = func(id label.LedgerID, execute func(ledger.Output) [32]byte) {
-		output = bufferedOutput{output.data[:0], output.messages[:0], output.indexKeys[:0]}
+		output = bufferedOutput{output.data[:0], output.events[:0], output.messages[:0], output.indexKeys[:0]}
 		for offset := 0; offset < len(evictionBuffer); offset += 64 {
 			evictionBuffer[offset]++
 		}
@@ -125,7 +125,7 @@ func runWorkloadBenchmark(b *testing.B, mix workloadMix, roundSize int) {
 		if id == 0 {
 			busiestTime += elapsed
 		}
-		outputBytes, messageCount = outputBytes+len(output.data), messageCount+len(output.messages)
+		outputBytes, messageCount = outputBytes+len(output.data)+len(output.events), messageCount+len(output.messages)
 		indexKeyCount += len(output.indexKeys)
 		for _, sent := range output.messages {
 			if mix.hasStandardCycle {

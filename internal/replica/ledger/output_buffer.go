@@ -7,58 +7,97 @@ import (
 
 // outputBuffer is the Output of a partition.
 type outputBuffer struct {
-	entries   []outputEntry
-	data      []byte // the encoding of each entry
-	indexKeys []uint64
+	events, messages outputList
+	indexKeys        []uint64
 	// inputIndex is that of the current step.
 	inputIndex int32
-	// copied is the part that copyEntries has passed on.
-	copied outputMark
 }
 
-// outputEntry is an event or a message.
+// outputList holds a partition's events or its messages.
+type outputList struct {
+	entries []outputEntry
+	data    []byte // the encoding of each entry
+}
+
 type outputEntry struct {
-	inputIndex, size    int32
-	receiver            label.LedgerID
-	isMessage, isUrgent bool
+	inputIndex, size int32
+	// receiver and isUrgent are those of a message.
+	receiver label.LedgerID
+	isUrgent bool
 }
 
-type outputMark struct{ entryCount, byteCount, indexKeyCount int }
+type listMark struct{ entryCount, byteCount int }
+
+type outputMark struct {
+	events, messages listMark
+	indexKeyCount    int
+}
 
 func (b *outputBuffer) SendMessage(to label.LedgerID, encoded []byte, urgent bool) {
-	b.addEntry(outputEntry{receiver: to, isMessage: true, isUrgent: urgent}, encoded)
+	b.messages.addEntry(outputEntry{b.inputIndex, int32(len(encoded)), to, urgent}, encoded)
 }
 
-func (b *outputBuffer) EmitEvent(encoded []byte) { b.addEntry(outputEntry{}, encoded) }
+func (b *outputBuffer) EmitEvent(encoded []byte) {
+	b.events.addEntry(outputEntry{inputIndex: b.inputIndex, size: int32(len(encoded))}, encoded)
+}
 
-func (b *outputBuffer) AddIndexKey(key uint64) { b.indexKeys = append(b.indexKeys, key) }
-
-func (b *outputBuffer) addEntry(entry outputEntry, encoded []byte) {
-	entry.inputIndex, entry.size = b.inputIndex, int32(len(encoded))
-	b.entries, b.data = append(b.entries, entry), append(b.data, encoded...)
-	table.PrefetchSpareBytes(b.data, len(encoded))
+func (b *outputBuffer) AddIndexKey(key uint64) {
+	b.indexKeys = append(b.indexKeys, key)
+	table.PrefetchSpare(b.indexKeys)
 }
 
 func (b *outputBuffer) getMark() outputMark {
-	return outputMark{len(b.entries), len(b.data), len(b.indexKeys)}
+	return outputMark{b.events.getMark(), b.messages.getMark(), len(b.indexKeys)}
 }
 
 func (b *outputBuffer) truncate(mark outputMark) {
-	b.entries, b.data, b.indexKeys = b.entries[:mark.entryCount], b.data[:mark.byteCount], b.indexKeys[:mark.indexKeyCount]
-	b.copied = outputMark{}
+	b.events.truncate(mark.events)
+	b.messages.truncate(mark.messages)
+	b.indexKeys = b.indexKeys[:mark.indexKeyCount]
 }
 
-// copyEntries passes on the events and messages of one input. The calls must have the order of the steps.
-func (b *outputBuffer) copyEntries(inputIndex int32, output Output) {
-	for next := &b.copied; next.entryCount < len(b.entries) && b.entries[next.entryCount].inputIndex == inputIndex; next.entryCount++ {
-		entry := &b.entries[next.entryCount]
-		encoded := b.data[next.byteCount:][:entry.size]
-		next.byteCount += len(encoded)
-		table.PrefetchSpareBytes(b.data[:next.byteCount], len(encoded))
-		if entry.isMessage {
-			output.SendMessage(entry.receiver, encoded, entry.isUrgent)
-		} else {
-			output.EmitEvent(encoded)
+func (l *outputList) addEntry(entry outputEntry, encoded []byte) {
+	l.entries, l.data = append(l.entries, entry), append(l.data, encoded...)
+	table.PrefetchSpare(l.entries)
+	table.PrefetchSpareBytes(l.data, len(encoded))
+}
+
+func (l *outputList) getMark() listMark { return listMark{len(l.entries), len(l.data)} }
+
+func (l *outputList) truncate(mark listMark) {
+	l.entries, l.data = l.entries[:mark.entryCount], l.data[:mark.byteCount]
+}
+
+// visitInInputOrder visits the entries of lists, which are by partition, in the order of the inputs in routed.
+// The archive compresses that order best. It is valid because no step has read what another partition has written.
+func visitInInputOrder(routed []routedInput, lists *[PartitionCount]outputList, visit func(entry *outputEntry, encoded []byte)) {
+	for _, input := range routed {
+		list := &lists[input.partitionIndex]
+		for len(list.entries) > 0 && list.entries[0].inputIndex == input.inputIndex {
+			entry := &list.entries[0]
+			table.PrefetchAhead(list.entries, 1)
+			table.PrefetchAhead(list.data, int(entry.size))
+			visit(entry, list.data[:entry.size])
+			list.entries, list.data = list.entries[1:], list.data[entry.size:]
 		}
 	}
+}
+
+// listOutputTasks returns the tasks that pass on the outputs of active, which have executed inputCount inputs.
+func (l *Ledger) listOutputTasks(active []*partition, inputCount int) []table.Task {
+	var events, messages [PartitionCount]outputList
+	for _, p := range active {
+		events[p.index], messages[p.index] = p.output.events, p.output.messages
+	}
+	output, cost := l.context.Output, inputCount/outputsPerWrite
+	return []table.Task{{Cost: cost, Run: func() {
+		visitInInputOrder(l.routed, &messages, func(entry *outputEntry, encoded []byte) { output.SendMessage(entry.receiver, encoded, entry.isUrgent) })
+	}}, {Cost: cost, Run: func() {
+		visitInInputOrder(l.routed, &events, func(_ *outputEntry, encoded []byte) { output.EmitEvent(encoded) })
+		for _, p := range active {
+			for _, key := range p.output.indexKeys {
+				output.AddIndexKey(key)
+			}
+		}
+	}}}
 }

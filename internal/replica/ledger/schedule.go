@@ -172,27 +172,14 @@ func (l *Ledger) discardStaleSteps(active []*partition) {
 }
 
 func (l *Ledger) mergePartitions(active []*partition) {
-	contexts, issuers := make([]*block.Context, len(active)), make([]*issuer.Rules, len(active))
-	outputs := table.Task{Run: func() { l.copyOutputs(active) }}
+	contexts, issuers, executedCount := make([]*block.Context, len(active)), make([]*issuer.Rules, len(active)), 0
 	for position, p := range active {
-		executedCount := len(l.routes[p.index]) - len(p.discarded)
-		l.ParallelInputCount, l.DiscardedInputCount = l.ParallelInputCount+uint64(executedCount), l.DiscardedInputCount+uint64(len(p.discarded))
-		contexts[position], outputs.Cost, l.routes[p.index] = p.context, outputs.Cost+executedCount/outputsPerWrite, append(l.routes[p.index][:0], p.discarded...)
-		issuers[position] = p.issuer
+		executedCount += len(l.routes[p.index]) - len(p.discarded)
+		l.DiscardedInputCount += uint64(len(p.discarded))
+		contexts[position], issuers[position], l.routes[p.index] = p.context, p.issuer, append(l.routes[p.index][:0], p.discarded...)
 	}
-	l.context.MergePartitions(contexts, []table.Task{outputs, l.issuer.NewExportsTask(issuers)}, l.config.RunParallel)
-}
-
-// copyOutputs restores the order of the inputs, in which the archive compresses best. No step has read what another partition has written.
-func (l *Ledger) copyOutputs(active []*partition) {
-	for _, input := range l.routed {
-		l.partitions[input.partitionIndex].output.copyEntries(input.inputIndex, l.context.Output)
-	}
-	for _, p := range active {
-		for _, key := range p.output.indexKeys {
-			l.context.Output.AddIndexKey(key)
-		}
-	}
+	l.ParallelInputCount += uint64(executedCount)
+	l.context.MergePartitions(contexts, append(l.listOutputTasks(active, executedCount), l.issuer.NewExportsTask(issuers)), l.config.RunParallel)
 }
 
 func runSerially(count int, work func(index int)) {

@@ -155,3 +155,10 @@ func PrefetchValue[T any](value *T) {
 func (x *hashIndex) prefetchBuckets(probe indexEntry) {
 	cpucache.PrefetchRange(unsafe.Pointer(x.getSegment(probe).getBucket(probe, 0)), 2*unsafe.Sizeof(bucket{}))
 }
+
+// PrefetchAhead keeps a sequential reader of values supplied, which is about to consume count of them.
+func PrefetchAhead[T any](values []T, count int) {
+	if size := unsafe.Sizeof(values[0]); uintptr(len(values)-count)*size > spareDistance && count > 0 {
+		cpucache.PrefetchRange(unsafe.Add(unsafe.Pointer(&values[0]), spareDistance), min(uintptr(count)*size, maxPrefetchedBytes))
+	}
+}

@@ -22,7 +22,8 @@ type Inputs struct {
 	IsSerial bool
 }
 
-// Output receives the effects of a block. It must copy its arguments. The calls can be on any thread, one at a time.
+// Output receives the effects of a block. It must copy its arguments. The calls can be on any thread.
+// They are sequential, except that SendMessage may run concurrently with the other methods.
 type Output interface {
 	// SendMessage appends a message to the channel to another ledger, which
 	// may be missing from the manifest. A client is waiting for an urgent one.
