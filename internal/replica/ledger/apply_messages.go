@@ -18,49 +18,23 @@ type blockMessage struct {
 	channelClock receipt.Timestamp
 }
 
-// messageList is the inputList of a block's batches.
-type messageList []blockMessage
-
-func (l *Ledger) applyBatches(batches []PreparedBatch) (messageCount int) {
-	var clocks [label.MaxLedgers]receipt.Timestamp
-	for batchIndex := range batches {
-		batch := &batches[batchIndex]
-		clocks[batch.Sender] = max(clocks[batch.Sender], batch.SendTime)
-		for index := batchStart; index < len(batch.Encoded); index++ {
-			l.messages = append(l.messages, blockMessage{batch, index, clocks[batch.Sender]})
-		}
-		messageCount += len(batch.Encoded)
-	}
-	l.applyInputs(&l.messages)
-	clear(l.messages)
-	l.messages = l.messages[:0]
-	return messageCount
-}
-
-func (m *messageList) countInputs() int { return len(*m) }
-
-func (m *messageList) classifyInput(index int32) (orderID *receipt.OrderID, isBarrier bool) {
-	input := &(*m)[index]
-	if input.index == batchStart {
-		return nil, false
-	}
-	summary := input.batch.getSummary(input.index)
+// selectMessageRoute takes the summary of a message that has its order ID.
+func selectMessageRoute(summary *messageSummary) route {
 	if summary.isMalformed {
-		return nil, false
+		return routeSerial
 	}
 	switch summary.kind {
 	case message.KindExport, message.KindConfirmExport, message.KindDecline, message.KindSettle, message.KindSettleNotice,
 		message.KindReturn, message.KindRestore, message.KindConfirm:
-		return &summary.orderID, false
+		return selectPartition(&summary.orderID)
 	case message.KindTick, message.KindProbe, message.KindProbeReply, message.KindForget:
-		return nil, false // Each says only that earlier messages are applied.
+		return routeSerial // Each says only that earlier messages are applied.
 	default:
-		return nil, true
+		return routeBarrier
 	}
 }
 
-func (m *messageList) applyInput(l *Ledger, index int32) {
-	input := &(*m)[index]
+func (l *Ledger) applyBlockMessage(input *blockMessage) {
 	batch := input.batch
 	if l.context.Retired.Contains(batch.Sender) {
 		return
@@ -71,7 +45,9 @@ func (m *messageList) applyInput(l *Ledger, index int32) {
 		l.drainLocalWork()
 		return
 	}
-	l.context.MaybeChargeFaultyBytes(batch.Sender, batch.sumMessageBytes())
+	if l.context.Faulty.Contains(batch.Sender) {
+		l.context.MaybeChargeFaultyBytes(batch.Sender, batch.sumMessageBytes())
+	}
 }
 
 func (l *Ledger) applyMessage(batch *PreparedBatch, index int) {

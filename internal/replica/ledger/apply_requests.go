@@ -5,33 +5,22 @@ import (
 
 	"github.com/tevora-clearing/tessera/internal/common/indexkey"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// requestList is the inputList of a block's requests.
-type requestList []PreparedRequest
-
-func (l *Ledger) applyRequests(requests []PreparedRequest) {
-	l.requests, l.deferredRequests = requests, l.deferredRequests[:0]
-	l.applyInputs(&l.requests)
-	l.requests = nil
-}
-
-func (r *requestList) countInputs() int { return len(*r) }
-
-func (r *requestList) classifyInput(index int32) (orderID *receipt.OrderID, isBarrier bool) {
-	switch request := &(*r)[index]; request.body.Kind {
+func selectRequestRoute(request *PreparedRequest) route {
+	switch request.body.Kind {
 	case message.RequestOrder:
-		return &request.ID, false
+		return selectPartition(&request.ID)
 	case message.RequestRead, message.RequestIssue, message.RequestRedeem:
-		return nil, false
+		return routeSerial
 	default:
-		return nil, true
+		return routeBarrier
 	}
 }
 
-func (r *requestList) applyInput(l *Ledger, index int32) {
-	if request := &(*r)[index]; l.context.IsOverBudget() && isDeferrable(request) {
+// applyOrDeferRequest takes the block's request at index.
+func (l *Ledger) applyOrDeferRequest(request *PreparedRequest, index int32) {
+	if l.context.IsOverBudget() && isDeferrable(request) {
 		l.deferredRequests = append(l.deferredRequests, index)
 	} else {
 		l.applyRequest(request)

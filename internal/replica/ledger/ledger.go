@@ -72,9 +72,7 @@ type Ledger struct {
 
 	scheduler
 
-	// messages and requests are the inputs of the current block.
-	messages messageList
-	requests requestList
+	inputs inputList
 	// deferredRequests has the ascending indexes of the requests that the last block has left for a later one.
 	deferredRequests []int32
 	// issuerQuotaBytes is the state of ListOversizedIssuers, in which 0 is unknown. It is not replicated.
@@ -110,11 +108,13 @@ func New(config Config, store *table.Store, verifier signing.Verifier) *Ledger {
 // modified, so they can be executed again after a rollback.
 func (l *Ledger) ExecuteBlock(inputs BlockContext, requests []PreparedRequest, batches []PreparedBatch, output Output) {
 	l.context.BeginBlock(inputs, output)
-	l.usesPartitions = !inputs.IsSerial && sumInputBytes(requests, batches) >= l.config.MinParallelBytes
+	l.usesPartitions = !inputs.IsSerial && hasInputBytes(requests, batches, l.config.MinParallelBytes)
 	l.maybeRaiseRulesVersion(inputs.RulesVersion)
 	l.maybeApplyOwnRetirement(requests)
-	messageCount := l.applyBatches(batches)
-	l.applyRequests(requests)
+	messageCount := l.inputs.listInputs(batches, requests)
+	l.deferredRequests = l.deferredRequests[:0]
+	l.applyInputs()
+	l.inputs.clearInputs()
 	l.fireTimers(messageCount + len(requests))
 	l.resolveRetirements()
 	l.issuer.FlushReservation()

@@ -21,9 +21,7 @@ type partition struct {
 	// discarded has the indexes of the inputs that the serial phase gets back.
 	discarded       []int32
 	discardedOrders map[receipt.OrderID]struct{}
-	// isExhausted means that a step has exceeded the budget, so that no later one is tried.
-	isExhausted bool
-	_           cpu.CacheLinePad
+	_               cpu.CacheLinePad
 }
 
 // stepMark is the extent of a partition's effects between two steps.
@@ -45,27 +43,26 @@ func (l *Ledger) newPartition(index int) *partition {
 	return p
 }
 
-func (p *partition) beginRun(parent *block.Context, budgetBytes int) {
+func (p *partition) beginRun(parent *block.Context, budgets block.Budgets) {
 	p.output.truncate(outputMark{})
-	p.context.BeginPartition(parent, &p.output, budgetBytes)
-	p.steps, p.discarded, p.isExhausted = p.steps[:0], p.discarded[:0], false
+	p.context.BeginPartition(parent, &p.output, budgets)
+	p.steps, p.discarded = p.steps[:0], p.discarded[:0]
 	clear(p.discardedOrders)
 }
 
-func (p *partition) tryInputs(inputs inputList, indexes []int32) {
-	for window := range slices.Chunk(indexes, prefetchWindow) {
-		inputs.prefetchInputs(p.Ledger, window)
-		for _, index := range window {
-			orderID, _ := inputs.classifyInput(index)
-			if _, isDiscarded := p.discardedOrders[*orderID]; isDiscarded || p.isExhausted || !p.tryInput(inputs, index) {
-				p.discarded, p.discardedOrders[*orderID] = append(p.discarded, index), struct{}{}
-			}
+func (p *partition) tryInputs(inputs *inputList, indexes []int32) {
+	// Once a step has exceeded the budget of its phase, no later one of that phase is tried.
+	var isExhausted [block.InputPhaseCount]bool
+	inputs.visitInputs(p.Ledger, indexes, func(phase block.Phase, index int32) {
+		orderID := inputs.getOrderID(index)
+		if _, isDiscarded := p.discardedOrders[*orderID]; isDiscarded || isExhausted[phase] || !p.tryInput(inputs, index, &isExhausted[phase]) {
+			p.discarded, p.discardedOrders[*orderID] = append(p.discarded, index), struct{}{}
 		}
-	}
+	})
 }
 
 // tryInput reports whether the input has applied. Otherwise it has had no effect.
-func (p *partition) tryInput(inputs inputList, index int32) (isApplied bool) {
+func (p *partition) tryInput(inputs *inputList, index int32, isExhausted *bool) (isApplied bool) {
 	start := stepMark{p.context.GetMark(), p.output.getMark()}
 	defer func() {
 		if isApplied {
@@ -74,7 +71,7 @@ func (p *partition) tryInput(inputs inputList, index int32) (isApplied bool) {
 		if cause := recover(); cause != table.ErrOutsidePartition { //nolint:errorlint // The value of the panic is never wrapped.
 			panic(cause)
 		}
-		p.isExhausted = p.context.GetRemainingBudget() <= 0
+		*isExhausted = p.context.GetRemainingBudget() <= 0
 		p.revertToMark(&start)
 		p.issuer.DiscardStep()
 		p.destination.DiscardStep()
@@ -92,9 +89,12 @@ func (p *partition) tryInput(inputs inputList, index int32) (isApplied bool) {
 	return true
 }
 
-// keepValidSteps discards the first step whose end is not valid, and all later ones.
-func (p *partition) keepValidSteps(isValid func(table.Mark) bool) {
-	if first := slices.IndexFunc(p.steps, func(step appliedStep) bool { return !isValid(step.end) }); first >= 0 {
+// discardStaleSteps discards the first step that has read what an earlier partition has written, and all later ones.
+func (p *partition) discardStaleSteps() {
+	if !p.view.HasStaleRead(p.view.GetMark()) {
+		return
+	}
+	if first := slices.IndexFunc(p.steps, func(step appliedStep) bool { return p.view.HasStaleRead(step.end) }); first >= 0 {
 		p.revertToMark(&p.steps[first].start)
 		for _, step := range p.steps[first:] {
 			p.discarded = append(p.discarded, step.inputIndex)

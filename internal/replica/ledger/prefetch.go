@@ -5,10 +5,10 @@ import (
 	"github.com/tevora-clearing/tessera/message"
 )
 
-func (m *messageList) prefetchInputs(l *Ledger, indexes []int32) {
+func (l *Ledger) prefetchMessages(messages []blockMessage, indexes []int32) {
 	window, encodings := make([]*messageSummary, 0, prefetchWindow), make([]*[]byte, 0, prefetchWindow)
 	for _, index := range indexes {
-		input := &(*m)[index]
+		input := &messages[index]
 		if input.index == batchStart {
 			continue
 		}
@@ -62,12 +62,13 @@ func (l *Ledger) prefetchOrderReceipts(summary *messageSummary) {
 	}
 }
 
-func (r *requestList) prefetchInputs(l *Ledger, indexes []int32) {
+// prefetchRequests takes indexes at which the requests start with firstIndex.
+func (l *Ledger) prefetchRequests(requests []PreparedRequest, indexes []int32, firstIndex int32) {
 	for _, index := range indexes {
-		table.PrefetchValue(&(*r)[index])
+		table.PrefetchValue(&requests[index-firstIndex])
 	}
 	for _, index := range indexes {
-		request := &(*r)[index]
+		request := &requests[index-firstIndex]
 		table.PrefetchBytes(request.Encoded)
 		l.context.RequestDecisions.PrefetchDecision(&request.ID)
 		l.context.OpenExports.PrefetchAbsent(request.ID[:])

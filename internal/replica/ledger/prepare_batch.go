@@ -38,6 +38,8 @@ type batchArena struct {
 	fillOnce sync.Once
 
 	summaries []messageSummary
+	// routes has the route of each message. The scheduler reads nothing else, so it misses the cache rarely.
+	routes []route
 	// unsignedSteps maps a message's index to its steps that have an invalid signature.
 	unsignedSteps map[int][]int
 }
@@ -79,7 +81,7 @@ var (
 // at most once among all copies of b.
 func (b *PreparedBatch) Release() {
 	if arena := b.arena; b.ownsArena {
-		arena.summaries, arena.fill, arena.fillOnce = arena.summaries[:0], nil, sync.Once{}
+		arena.summaries, arena.routes, arena.fill, arena.fillOnce = arena.summaries[:0], arena.routes[:0], nil, sync.Once{}
 		clear(arena.unsignedSteps)
 		arenaPool.Put(arena)
 	}
@@ -127,6 +129,9 @@ func (p *preparer) fillArena(arena *batchArena, batches []PreparedBatch, verifie
 		}
 	}
 	work.hashTransfers(storeID)
+	for index := range arena.summaries {
+		arena.routes = append(arena.routes, selectMessageRoute(&arena.summaries[index]))
+	}
 	for index := range batches {
 		markConfirmedExports(arena.summaries[batches[index].firstIndex:][:len(batches[index].Encoded)])
 	}
@@ -183,6 +188,11 @@ func (p *preparer) addExportSignatures(batch *signatureBatch, m *transition.Stat
 func (b *PreparedBatch) getSummary(index int) *messageSummary {
 	b.arena.fillOnce.Do(b.arena.fill)
 	return &b.arena.summaries[b.firstIndex+index]
+}
+
+func (b *PreparedBatch) getRoutes() []route {
+	b.arena.fillOnce.Do(b.arena.fill)
+	return b.arena.routes[b.firstIndex:][:len(b.Encoded)]
 }
 
 func (b *PreparedBatch) sumMessageBytes() (byteCount int) {

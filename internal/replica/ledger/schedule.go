@@ -30,18 +30,16 @@ const (
 	partitionBudgetPercent = 75
 	// outputsPerWrite is the number of inputs whose outputs take as long to pass on as one table write.
 	outputsPerWrite = 4
-	// prefetchWindow is the number of inputs whose records are prefetched together. Those of more would not fit in the first-level cache and TLB.
-	prefetchWindow = 16
 )
 
-// inputList holds the messages or the requests of a block. Its methods are safe for concurrent use with different ledgers.
-type inputList interface {
-	countInputs() int
-	// classifyInput returns the order of an input that a partition may execute, or else nil.
-	classifyInput(index int32) (orderID *receipt.OrderID, isBarrier bool)
-	prefetchInputs(l *Ledger, indexes []int32)
-	applyInput(l *Ledger, index int32)
-}
+// route is the index of the partition that executes an input, or one of these.
+type route uint8
+
+const (
+	routeSerial route = PartitionCount + iota
+	// routeBarrier is routeSerial for an input that no other may overtake.
+	routeBarrier
+)
 
 // scheduler is the part of a Ledger that divides inputs among its partitions.
 type scheduler struct {
@@ -60,80 +58,90 @@ type scheduler struct {
 
 type routedInput struct{ inputIndex, partitionIndex int32 }
 
-func selectPartition(orderID *receipt.OrderID) int {
+func selectPartition(orderID *receipt.OrderID) route {
 	if orderID.HasRoutingKey() {
-		return table.SelectKeyRange(orderID[receipt.RoutingKeyOffset])
+		return route(table.SelectKeyRange(orderID[receipt.RoutingKeyOffset]))
 	}
-	return table.KeyRangeCount + int(orderID[len(orderID)-1]%largeOrderPartitionCount)
+	return table.KeyRangeCount + route(orderID[len(orderID)-1]%largeOrderPartitionCount)
 }
 
-// weighRoute returns the weight of the inputs of one partition.
-func (s *scheduler) weighRoute(index int) int {
-	if index < table.KeyRangeCount {
-		return len(s.routes[index])
+// weighRoute returns the weight of the inputs of one partition, by phase.
+func (l *Ledger) weighRoute(index int) (weights block.Budgets) {
+	for phase, indexes := range l.inputs.splitByPhase(l.routes[index]) {
+		weights[phase] = len(indexes)
+		if index >= table.KeyRangeCount {
+			weights[phase] *= largeOrderWeight
+		}
 	}
-	return largeOrderWeight * len(s.routes[index])
+	return weights
 }
 
-func sumInputBytes(requests []PreparedRequest, batches []PreparedBatch) (byteCount int) {
-	for index := range requests {
-		byteCount += len(requests[index].Encoded)
-	}
-	for index := range batches {
-		byteCount += batches[index].sumMessageBytes()
-	}
-	return byteCount
-}
-
-// applyInputs runs one phase of a block.
-func (l *Ledger) applyInputs(inputs inputList) {
-	l.context.BeginPhase()
-	inputCount := int32(inputs.countInputs())
-	for index := range inputCount {
-		var orderID *receipt.OrderID
-		var isBarrier bool
+// applyInputs applies the messages and requests of a block.
+func (l *Ledger) applyInputs() {
+	for index := range l.inputs.countInputs() {
+		selected := routeSerial
 		if l.usesPartitions {
-			orderID, isBarrier = inputs.classifyInput(index)
+			selected = l.inputs.getRoute(index)
 		}
-		if orderID == nil {
-			l.serialIndexes = append(l.serialIndexes, index)
-		} else {
-			selected := selectPartition(orderID)
+		if selected < routeSerial {
 			l.routes[selected], l.routed = append(l.routes[selected], index), append(l.routed, routedInput{index, int32(selected)})
+		} else {
+			l.serialIndexes = append(l.serialIndexes, index)
 		}
-		if isBarrier || index == inputCount-1 {
-			l.applyRoutedInputs(inputs)
+		if selected == routeBarrier {
+			l.applyRoutedInputs()
 		}
 	}
+	l.applyRoutedInputs()
 }
 
 // applyRoutedInputs empties l.routes and l.serialIndexes.
-func (l *Ledger) applyRoutedInputs(inputs inputList) {
-	weight := 0
-	for index := range l.routes {
-		weight += l.weighRoute(index)
-	}
-	if weight > l.config.MinParallelBytes/bytesPerWeight {
-		l.runPartitions(inputs, weight)
-	}
-	for index, route := range &l.routes {
-		l.serialIndexes, l.routes[index] = append(l.serialIndexes, route...), route[:0]
-	}
-	slices.Sort(l.serialIndexes)
-	for window := range slices.Chunk(l.serialIndexes, prefetchWindow) {
-		inputs.prefetchInputs(l, window)
-		for _, index := range window {
-			inputs.applyInput(l, index)
+func (l *Ledger) applyRoutedInputs() {
+	if len(l.routed) > 0 {
+		l.maybeRunPartitions()
+		for index, indexes := range &l.routes {
+			l.serialIndexes, l.routes[index] = append(l.serialIndexes, indexes...), indexes[:0]
 		}
+		slices.Sort(l.serialIndexes)
 	}
+	l.inputs.visitInputs(l, l.serialIndexes, func(_ block.Phase, index int32) { l.inputs.applyInput(l, index) })
 	l.serialIndexes, l.routed = l.serialIndexes[:0], l.routed[:0]
 }
 
-// runPartitions leaves the discarded inputs in l.routes. weight is that of all routes.
-func (l *Ledger) runPartitions(inputs inputList, weight int) {
-	var active []*partition
-	for index, route := range &l.routes {
-		if len(route) == 0 {
+// maybeRunPartitions leaves the discarded inputs in l.routes, or all if they are few.
+func (l *Ledger) maybeRunPartitions() {
+	var totalWeights block.Budgets
+	for index := range l.routes {
+		for phase, weight := range l.weighRoute(index) {
+			totalWeights[phase] += weight
+		}
+	}
+	if totalWeights[block.MessagePhase]+totalWeights[block.RequestPhase] <= l.config.MinParallelBytes/bytesPerWeight {
+		return
+	}
+	active := l.listActivePartitions()
+	l.issuer.FlushReservation()
+	var validator table.Validator
+	l.config.RunParallel(len(active), func(position int) {
+		// Those of large orders start first, so that each other one validates their reads while its writes are in the cache.
+		p := active[len(active)-1-position]
+		budgets, weights := l.context.GetRemainingBudgets(), l.weighRoute(p.index)
+		for phase := range budgets {
+			budgets[phase] = budgets[phase] * partitionBudgetPercent / 100 * weights[phase] / max(totalWeights[phase], 1)
+		}
+		p.beginRun(l.context, budgets)
+		p.tryInputs(&l.inputs, l.routes[p.index])
+		validator.AddPartition(p.view)
+	})
+	for _, p := range active {
+		p.discardStaleSteps()
+	}
+	l.mergePartitions(active)
+}
+
+func (l *Ledger) listActivePartitions() (active []*partition) {
+	for index, indexes := range &l.routes {
+		if len(indexes) == 0 {
 			continue
 		}
 		if l.partitions[index] == nil {
@@ -141,34 +149,7 @@ func (l *Ledger) runPartitions(inputs inputList, weight int) {
 		}
 		active = append(active, l.partitions[index])
 	}
-	l.issuer.FlushReservation()
-	budgetBytes := l.context.GetRemainingBudget() * partitionBudgetPercent / 100
-	l.config.RunParallel(len(active), func(position int) {
-		p := active[position]
-		p.beginRun(l.context, budgetBytes*l.weighRoute(p.index)/weight)
-		p.tryInputs(inputs, l.routes[p.index])
-	})
-	l.discardStaleSteps(active)
-	l.mergePartitions(active)
-}
-
-// discardStaleSteps makes each of active consistent with the writes of those before it.
-func (l *Ledger) discardStaleSteps(active []*partition) {
-	views := make([]*table.Partition, len(active))
-	for position, p := range active {
-		views[position] = p.view
-	}
-	ownerCount := slices.IndexFunc(views, func(view *table.Partition) bool { return !view.OwnsKeyRange() })
-	if ownerCount < 0 {
-		return
-	}
-	validities := make([]func(table.Mark) bool, len(active)-ownerCount)
-	l.config.RunParallel(len(validities), func(offset int) {
-		validities[offset] = views[ownerCount+offset].FindStaleRead(views[:ownerCount+offset])
-	})
-	for offset, isValid := range validities {
-		active[ownerCount+offset].keepValidSteps(isValid)
-	}
+	return active
 }
 
 func (l *Ledger) mergePartitions(active []*partition) {

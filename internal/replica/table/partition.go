@@ -2,13 +2,14 @@ package table
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"golang.org/x/sys/cpu"
 )
 
 // KeyRangeCount is the number of ranges into which routing bytes divide the keys.
-const KeyRangeCount = 16
+const KeyRangeCount = 32
 
 // ErrOutsidePartition is the value of the panic that stops an access which a Partition does not allow.
 var ErrOutsidePartition = errors.New("table: access outside the partition")
@@ -26,22 +27,16 @@ func (t *Table) PartitionBy(routingOffset int) *Table {
 // return the views of the tables. Its writes stay in buffers until the tasks of ListMergeTasks run, and Len ignores them.
 //
 // A partition with an index below KeyRangeCount owns that range: it can use only those keys of the partitioned tables, so
-// owners are independent. The other partitions can use any key, and log their reads for FindStaleRead. Any partition
+// owners are independent. The other partitions can use any key, and log their reads for a Validator. Any partition
 // can read the other tables. Every other access, and every scan, panics with ErrOutsidePartition.
 type Partition struct {
 	*Store
 	parent *Store
 	index  int
 	// journal has the buffer of each write, oldest first.
-	journal  []*writeBuffer
-	reads    []loggedRead
-	readKeys []byte
-	_        cpu.CacheLinePad
-}
-
-type loggedRead struct {
-	table     *Table
-	keyOffset int
+	journal []*writeBuffer
+	readLog
+	_ cpu.CacheLinePad
 }
 
 // Mark is the extent of a partition's accesses at one time.
@@ -72,6 +67,7 @@ func (p *Partition) NewLocalTable(name string, keySize, valueSize, routingOffset
 // must not change until the partition's last access. Partitions can be reset concurrently.
 func (p *Partition) Reset() {
 	p.journal, p.reads, p.readKeys = p.journal[:0], p.reads[:0], p.readKeys[:0]
+	p.firstStaleRead.Store(math.MaxInt32)
 	p.copyLookupState(p.parent)
 	for id, view := range p.tables {
 		view.buffer.reset()
@@ -93,7 +89,7 @@ func (s *Store) copyLookupState(parent *Store) {
 	s.hasher, s.overflow, s.namespace, s.generation, s.err = parent.hasher, parent.overflow, parent.namespace, parent.generation, parent.err
 }
 
-// OwnsKeyRange is false for a partition that needs FindStaleRead.
+// OwnsKeyRange is false for a partition that needs a Validator.
 func (p *Partition) OwnsKeyRange() bool { return p.index < KeyRangeCount }
 
 // GetMark returns the extent of the accesses since Reset.
@@ -105,25 +101,6 @@ func (p *Partition) RevertToMark(mark Mark) {
 		buffer.removeLastWrite()
 	}
 	p.journal, p.reads, p.readKeys = p.journal[:mark.writeCount], p.reads[:mark.readCount], p.readKeys[:mark.readKeyBytes]
-}
-
-// FindStaleRead looks for the first read of a key that one of earlier has written. Its result
-// reports whether a mark precedes that read. The partitions must not change during the call.
-func (p *Partition) FindStaleRead(earlier []*Partition) (isValid func(Mark) bool) {
-	validCount := slices.IndexFunc(p.reads, func(read loggedRead) bool {
-		key := p.readKeys[read.keyOffset:][:read.table.keySize]
-		keyHash, keyRange := read.table.hashKey(key), SelectKeyRange(key[read.table.routingOffset])
-		for _, other := range earlier {
-			if other.OwnsKeyRange() && other.index != keyRange {
-				continue
-			}
-			if _, isWritten := other.tables[read.table.id].buffer.findValue(keyHash, key); isWritten {
-				return true
-			}
-		}
-		return false
-	})
-	return func(mark Mark) bool { return validCount < 0 || mark.readCount <= validCount }
 }
 
 // VisitWrites visits the buffered writes of a result of NewLocalTable, oldest first. A deletion has a nil value.
@@ -150,7 +127,7 @@ func (t *Table) requireWholeTable() {
 func (t *Table) getFromView(key []byte) ([]byte, bool) {
 	t.requireWritableKey(key)
 	if p := t.buffer.partition; !p.OwnsKeyRange() {
-		p.reads, p.readKeys = append(p.reads, loggedRead{t, len(p.readKeys)}), append(p.readKeys, key...)
+		p.addRead(t, key)
 	}
 	if t.Len()+len(t.buffer.writes) == 0 {
 		return nil, false

@@ -76,6 +76,7 @@ func tryStep(p *Partition, step *testStep) (isApplied bool) {
 
 // runTestPartitions returns the steps that remain of each partition's, and the number of those with a stale read.
 func runTestPartitions(partitions []*Partition, steps [][]testStep, runner *threads.Runner) (kept []testStep, staleCount int) {
+	var validator Validator
 	runner.RunParallel(len(partitions), func(index int) {
 		partitions[index].Reset()
 		var applied []testStep
@@ -85,10 +86,10 @@ func runTestPartitions(partitions []*Partition, steps [][]testStep, runner *thre
 			}
 		}
 		steps[index] = applied
+		validator.AddPartition(partitions[index])
 	})
 	for index, p := range partitions {
-		isValid := p.FindStaleRead(partitions[:index])
-		if first := slices.IndexFunc(steps[index], func(step testStep) bool { return !isValid(step.end) }); first >= 0 {
+		if first := slices.IndexFunc(steps[index], func(step testStep) bool { return p.HasStaleRead(step.end) }); first >= 0 {
 			p.RevertToMark(steps[index][first].start)
 			steps[index], staleCount = steps[index][:first], staleCount+1
 		}

@@ -15,14 +15,36 @@ const (
 	RecordWorkBytes = 128
 )
 
-// BeginPhase starts a new budget.
-func (c *Context) BeginPhase() { c.workBytes = 0 }
+// Phase is a part of a block that has its own budget.
+type Phase uint8
+
+// Partitions interleave the two phases of the inputs.
+const (
+	MessagePhase Phase = iota
+	RequestPhase
+	// InputPhaseCount is also the index that each of the later phases uses in turn.
+	InputPhaseCount
+)
+
+// Budgets holds a number of bytes by Phase.
+type Budgets [InputPhaseCount + 1]int
+
+// SelectPhase starts or resumes a phase of the inputs.
+func (c *Context) SelectPhase(phase Phase) { c.phase = phase }
+
+// BeginPhase starts a new budget, after the inputs.
+func (c *Context) BeginPhase() {
+	c.phase, c.remainingBytes[InputPhaseCount] = InputPhaseCount, c.PhaseWorkBytes
+}
 
 // ChargeWork counts byteCount toward the budget.
-func (c *Context) ChargeWork(byteCount int) { c.workBytes += byteCount }
+func (c *Context) ChargeWork(byteCount int) { c.remainingBytes[c.phase] -= byteCount }
 
 // GetRemainingBudget returns the bytes that the phase may still use, which can be negative.
-func (c *Context) GetRemainingBudget() int { return c.PhaseWorkBytes - c.workBytes }
+func (c *Context) GetRemainingBudget() int { return c.remainingBytes[c.phase] }
+
+// GetRemainingBudgets is GetRemainingBudget for all phases.
+func (c *Context) GetRemainingBudgets() Budgets { return c.remainingBytes }
 
 // IsOverBudget reports whether deferrable work must wait for the next block. A partition
 // has only a share of the budget, so it leaves that decision to the serial phase.

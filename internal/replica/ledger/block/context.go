@@ -47,8 +47,9 @@ type Context struct {
 	// HasUndecidedOrder is set if the block may have left one of its orders undecided at this source.
 	HasUndecidedOrder bool
 
-	// workBytes counts toward PhaseWorkBytes.
-	workBytes int
+	phase Phase
+	// remainingBytes starts at PhaseWorkBytes, and in a partition at its share of that, initialBytes.
+	remainingBytes, initialBytes Budgets
 	// prunedDecisionCount counts the decisions of the groups that the block has deleted.
 	prunedDecisionCount int
 	// localMessages holds the messages to this ledger. Those from nextLocalIndex on are not yet applied.
@@ -67,7 +68,8 @@ func (c *Context) BeginBlock(inputs Inputs, output Output) {
 	c.RefreshCache()
 	c.Block, c.Output, c.OwnerKeys = inputs, output, c.OwnerKeys[:0]
 	c.Block.Unresponsive = inputs.Unresponsive.Union(c.Retired)
-	c.workBytes, c.prunedDecisionCount, c.HasUndecidedOrder = 0, 0, false
+	c.remainingBytes, c.prunedDecisionCount, c.HasUndecidedOrder = Budgets{c.PhaseWorkBytes, c.PhaseWorkBytes}, 0, false
+	c.BeginPhase()
 	c.AdvanceChannelClock(c.ID, inputs.Time)
 }
 

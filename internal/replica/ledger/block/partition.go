@@ -8,23 +8,24 @@ import (
 // Mark is the extent of a partition's effects at one time, apart from its Output.
 type Mark struct {
 	state.PartitionMark
-	workBytes, ownerKeyCount int
+	remainingBytes Budgets
+	ownerKeyCount  int
 }
 
-// BeginPartition starts a run of steps in the current phase of parent, with budgetBytes of its budget.
-func (c *Context) BeginPartition(parent *Context, output Output, budgetBytes int) {
+// BeginPartition starts a run of steps in the current block of parent, with budgets that are part of the parent's.
+func (c *Context) BeginPartition(parent *Context, output Output, budgets Budgets) {
 	c.ResetPartition()
 	c.Block, c.Output, c.OwnerKeys = parent.Block, output, c.OwnerKeys[:0]
-	c.PhaseWorkBytes, c.workBytes, c.HasUndecidedOrder = budgetBytes, 0, false
+	c.remainingBytes, c.initialBytes, c.HasUndecidedOrder = budgets, budgets, false
 }
 
 // GetMark takes a partition, between two steps.
-func (c *Context) GetMark() Mark { return Mark{c.State.GetMark(), c.workBytes, len(c.OwnerKeys)} }
+func (c *Context) GetMark() Mark { return Mark{c.State.GetMark(), c.remainingBytes, len(c.OwnerKeys)} }
 
 // RevertToMark discards the later effects of a partition, also of an unfinished step.
 func (c *Context) RevertToMark(mark Mark) {
 	c.State.RevertToMark(mark.PartitionMark)
-	c.workBytes, c.OwnerKeys = mark.workBytes, c.OwnerKeys[:mark.ownerKeyCount]
+	c.remainingBytes, c.OwnerKeys = mark.remainingBytes, c.OwnerKeys[:mark.ownerKeyCount]
 	c.localMessages, c.nextLocalIndex = c.localMessages[:0], 0
 }
 
@@ -38,7 +39,9 @@ func (c *Context) MergePartitions(partitions []*Context, others []table.Task, ru
 	states := make([]*state.State, len(partitions))
 	for index, partition := range partitions {
 		states[index] = partition.State
-		c.workBytes += partition.workBytes
+		for phase := range InputPhaseCount {
+			c.remainingBytes[phase] -= partition.initialBytes[phase] - partition.remainingBytes[phase]
+		}
 		c.HasUndecidedOrder = c.HasUndecidedOrder || partition.HasUndecidedOrder
 	}
 	c.State.MergePartitions(states, others, runParallel)
