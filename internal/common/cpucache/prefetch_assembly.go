@@ -8,3 +8,8 @@ import "unsafe"
 //
 //go:noescape
 func PrefetchRange(start unsafe.Pointer, size uintptr)
+
+// PrefetchRangeForWrite is PrefetchRange that also takes the lines out of other cores' caches, which a store would wait for.
+//
+//go:noescape
+func PrefetchRangeForWrite(start unsafe.Pointer, size uintptr)

@@ -6,3 +6,6 @@ import "unsafe"
 
 // PrefetchRange has no effect on this architecture.
 func PrefetchRange(unsafe.Pointer, uintptr) {}
+
+// PrefetchRangeForWrite has no effect on this architecture.
+func PrefetchRangeForWrite(unsafe.Pointer, uintptr) {}

@@ -102,7 +102,7 @@ func New(config Config, store *table.Store, verifier signing.Verifier) *Ledger {
 	return l
 }
 
-// ExecuteBlock applies other ledgers' batches, then the requests, then the due timers, then what follows from retirements.
+// ExecuteBlock applies other ledgers' batches and then the requests, as schedule.go describes, then the due timers, then what follows from retirements.
 // The caller has opened a transaction on the store. A request for which
 // CheckRequest fails is dropped without an event, like one that ListExecutedRequests omits. The arguments are not
 // modified, so they can be executed again after a rollback.

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"unsafe"
+
+	"github.com/tevora-clearing/tessera/internal/common/cpucache"
 )
 
 // mergeWindow is the number of buffered writes whose records are prefetched together.
@@ -94,11 +97,9 @@ func (s *Store) ListMergeTasks(partitions []*Partition) (tasks []Task) {
 func (t *Table) applyWrites(buffer *writeBuffer) {
 	for start := 0; start < len(buffer.writes); start += mergeWindow {
 		window := buffer.writes[start:min(start+mergeWindow, len(buffer.writes))]
-		for index := 0; t.residentCount > 0 && index < len(window); index++ {
-			t.queueProbe(window[index].keyHash, &t.queued.probes)
-		}
-		t.store.FinishPrefetches()
-		for index, write := range window {
+		t.prefetchWrites(buffer, start)
+		for index := range window {
+			write := &window[index]
 			if key, value := buffer.getWrite(start+index, t.keySize); write.kind == writeDeletion {
 				t.deleteRecord(write.keyHash, key, true)
 			} else {
@@ -106,4 +107,27 @@ func (t *Table) applyWrites(buffer *writeBuffer) {
 			}
 		}
 	}
+}
+
+// prefetchWrites takes what the window of writes at start will change out of the caches of the partitions' cores.
+func (t *Table) prefetchWrites(buffer *writeBuffer, start int) {
+	later := buffer.writes[start:]
+	window := later[:min(mergeWindow, len(later))]
+	cpucache.PrefetchRange(unsafe.Pointer(&later[0]), uintptr(min(2*mergeWindow, len(later)))*unsafe.Sizeof(later[0]))
+	last := &window[len(window)-1]
+	cpucache.PrefetchRange(unsafe.Pointer(&buffer.data[window[0].offset]), uintptr(min(last.offset+last.valueSize-window[0].offset, mergeWindow*maxPrefetchedBytes)))
+	if t.residentCount == 0 {
+		return
+	}
+	probes := t.queued.probes[:0]
+	for index := range window {
+		probes = append(probes, makeIndexEntry(window[index].keyHash, 0))
+		prefetchValueForWrite(t.index.getSegment(probes[index]))
+	}
+	for _, probe := range probes {
+		prefetchValueForWrite(t.index.getSegment(probe).getBucket(probe, 0))
+	}
+	t.queued.probes = probes
+	t.prefetchPages()
+	t.prefetchSlots()
 }

@@ -33,8 +33,8 @@ type Partition struct {
 	*Store
 	parent *Store
 	index  int
-	// journal has the buffer of each write, oldest first.
-	journal []*writeBuffer
+	// journal has the table ID of each write, oldest first.
+	journal []uint16
 	readLog
 	_ cpu.CacheLinePad
 }
@@ -97,8 +97,8 @@ func (p *Partition) GetMark() Mark { return Mark{len(p.journal), len(p.reads), l
 
 // RevertToMark discards the accesses that have followed mark.
 func (p *Partition) RevertToMark(mark Mark) {
-	for _, buffer := range slices.Backward(p.journal[mark.writeCount:]) {
-		buffer.removeLastWrite()
+	for _, id := range slices.Backward(p.journal[mark.writeCount:]) {
+		p.tables[id].buffer.removeLastWrite()
 	}
 	p.journal, p.reads, p.readKeys = p.journal[:mark.writeCount], p.reads[:mark.readCount], p.readKeys[:mark.readKeyBytes]
 }
@@ -142,6 +142,7 @@ func (t *Table) getFromView(key []byte) ([]byte, bool) {
 func (t *Table) bufferWrite(kind writeKind, key, value []byte) {
 	t.requireWritableKey(key)
 	t.buffer.addWrite(kind, t.hashKey(key), key, value)
+	t.buffer.partition.journal = append(t.buffer.partition.journal, uint16(t.id))
 }
 
 // deleteFromView allows any table if key is absent.

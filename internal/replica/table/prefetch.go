@@ -111,18 +111,23 @@ func (t *Table) prefetchPages() {
 func (t *Table) prefetchSlots() {
 	for _, entry := range t.queued.probes {
 		class, index := t.splitLocation(entry.getLocation())
-		t.slabs[class].prefetchSlot(index)
+		if t.buffer != nil {
+			PrefetchBytes(t.slabs[class].getSlot(index)) // A view writes no slot.
+		} else {
+			t.slabs[class].prefetchSlot(index)
+		}
 	}
 	t.queued.probes = t.queued.probes[:0]
 }
 
+// prefetchSlot loads all that a write to the slot changes.
 func (s *slab) prefetchSlot(index uint32) {
-	PrefetchBytes(s.getSlot(index))
+	cpucache.PrefetchRangeForWrite(unsafe.Pointer(&s.getSlot(index)[0]), uintptr(min(s.slotSize, maxPrefetchedBytes)))
 	if wordIndex := s.getChangeWordIndex(index); wordIndex < len(s.changed) {
-		PrefetchValue(&s.changed[wordIndex])
+		prefetchValueForWrite(&s.changed[wordIndex])
 	}
 	if capture := s.getPage(index).captures; capture != nil {
-		PrefetchValue(capture)
+		prefetchValueForWrite(capture)
 	}
 }
 
@@ -149,6 +154,10 @@ func PrefetchSpareBytes(buffer []byte, appendedSize int) {
 // PrefetchValue starts to load value into the processor's cache.
 func PrefetchValue[T any](value *T) {
 	cpucache.PrefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value))
+}
+
+func prefetchValueForWrite[T any](value *T) {
+	cpucache.PrefetchRangeForWrite(unsafe.Pointer(value), unsafe.Sizeof(*value))
 }
 
 // prefetchBuckets loads the first bucket of probe and the cache line after it.

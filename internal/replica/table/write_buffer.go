@@ -87,12 +87,14 @@ func (b *writeBuffer) addWrite(kind writeKind, keyHash uint64, key, value []byte
 	if bucketsPerWrite*len(b.writes) >= len(b.buckets) {
 		b.growIndex()
 	}
-	write := bufferedWrite{keyHash: keyHash, offset: int32(len(b.data)), valueSize: int32(len(value)), kind: kind}
-	b.writes, b.data = append(b.writes, write), append(append(b.data, key...), value...)
+	// The fields are set one by one. A copy of the whole value would wait for all earlier stores, some of which miss the cache.
+	b.writes = append(b.writes, bufferedWrite{})
+	write := &b.writes[len(b.writes)-1]
+	write.keyHash, write.offset, write.valueSize, write.kind = keyHash, int32(len(b.data)), int32(len(value)), kind
+	b.linkWrite(len(b.writes) - 1)
+	b.data = append(append(b.data, key...), value...)
 	PrefetchSpare(b.writes)
 	PrefetchSpareBytes(b.data, len(key)+len(value))
-	b.linkWrite(len(b.writes) - 1)
-	b.partition.journal = append(b.partition.journal, b)
 }
 
 func (b *writeBuffer) linkWrite(index int) {
