@@ -85,12 +85,17 @@ func newDishonestNetwork(options Options, dishonest label.Set) *dishonestNetwork
 // RunDishonestSeed runs random orders, lies and faults in a network with seed
 // modulo 3 dishonest ledgers, and a lying replica in each honest one. It checks
 // the soundness statement throughout, and detection at the end. trace may be nil.
-func RunDishonestSeed(seed uint64, trace io.Writer) (coverage Coverage, err error) {
+func RunDishonestSeed(seed uint64, trace io.Writer) (Coverage, error) {
+	return runDishonestFaults(seed, trace, func(*dishonestNetwork) {})
+}
+
+func runDishonestFaults(seed uint64, trace io.Writer, configure func(*dishonestNetwork)) (coverage Coverage, err error) {
 	defer convertPanic(seed, &err)
 	options := drawOptions(seed)
 	options.Trace = trace
 	d, targets := startDishonestRun(options, label.NewRangeSet(int(seed%3)))
 	defer d.Close()
+	configure(d)
 	for end := d.elapsed + faultPhase + maxFaultDuration; d.err == nil && d.elapsed <= end; d.RunFor(safetyCheckInterval) {
 		d.checkSafety()
 	}

@@ -122,7 +122,7 @@ type timedFile struct {
 
 func (f timedFile) Sync() error {
 	if n := f.node; n.isInCall && n.beginEffect() && !n.isInStage {
-		n.busyUntil = max(n.busyUntil, n.simulation.elapsed) + n.SyncDuration
+		n.busyUntil = max(max(n.busyUntil, n.simulation.elapsed)+n.SyncDuration, n.diskStalledUntil)
 	}
 	return f.File.Sync()
 }

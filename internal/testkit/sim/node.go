@@ -47,6 +47,8 @@ type Node struct {
 	keyProof []byte
 	// SyncDuration is how long each sync blocks the process.
 	SyncDuration time.Duration
+	// diskStalledUntil is the earliest end of such a sync.
+	diskStalledUntil time.Duration
 	// IsFaulty marks the ledger's one liar, which is exempt from the checks on signatures.
 	IsFaulty bool
 	// HasLostData permits the replica to recover. Without it, recovery shows a lost sync.

@@ -20,12 +20,17 @@ func runWhileBusy(t *testing.T, name string, body func(*busyScenario)) {
 	runWhileBusyWithOptions(t, name, DefaultOptions(1), body)
 }
 
+// runWhileBusyWithOptions runs body with the pacing of options, and with a fixed interval.
 func runWhileBusyWithOptions(t *testing.T, name string, options Options, body func(*busyScenario)) {
+	runBusyScenario(t, name+"/default_pacing", options, body)
+	options.Replica.BlockInterval, options.Replica.MaxBlockInterval = 50*time.Millisecond, 50*time.Millisecond
+	runBusyScenario(t, name+"/fixed_interval", options, body)
+}
+
+func runBusyScenario(t *testing.T, name string, options Options, body func(*busyScenario)) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
-		options := options.withPolicies(proof.DefaultPolicies())
-		options.Replica.BlockInterval, options.Replica.MaxBlockInterval = 50*time.Millisecond, 50*time.Millisecond
-		runScenario(t, options, func(s scenario) {
+		runScenario(t, options.withPolicies(proof.DefaultPolicies()), func(s scenario) {
 			s.Client.startsAtLeaders = true
 			busy := &busyScenario{scenario: s}
 			for index := range busy.calls {
@@ -92,9 +97,9 @@ func (s *busyScenario) stallSharedDisk(duration time.Duration) {
 		s.measureWorstLatency(40 * time.Millisecond)
 	}
 	s.RunFor(20 * time.Millisecond)
-	for end := leader.busyUntil; s.elapsed < end; s.RunFor(time.Millisecond) {
-		ApplyToNodes(s.Nodes, func(node *Node) { node.SyncDuration = end - s.elapsed })
-	}
+	end := leader.busyUntil
+	ApplyToNodes(s.Nodes, func(node *Node) { node.SyncDuration, node.diskStalledUntil = time.Millisecond, end })
+	s.RunFor(end - s.elapsed)
 }
 
 var roleNames = map[label.LedgerID]string{issuer: "issuer", source: "source", destination: "destination"}

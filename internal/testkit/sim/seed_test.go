@@ -3,12 +3,17 @@ package sim
 import (
 	"bytes"
 	"flag"
+	"fmt"
 	"io"
 	"maps"
 	"os"
 	"runtime/debug"
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/tevora-clearing/tessera/internal/replica/consensus"
+	"github.com/tevora-clearing/tessera/label"
 )
 
 var (
@@ -47,21 +52,50 @@ func TestDishonestLargeBlockSeeds(t *testing.T) {
 	}, *largeBlockSeedCount/2)
 }
 
-func TestWindowSeeds(t *testing.T) { testWindowSeeds(t, RunSeed, *windowSeedCount) }
+// windowCounters show that a run has had several blocks in progress. The last also needs a view change at such a moment.
+var windowCounters = []string{"BlocksPipelined", "BlocksExecutedAhead", "DeepLocks", "ChainsReproposed"}
 
-func TestDishonestWindowSeeds(t *testing.T) { testWindowSeeds(t, RunDishonestSeed, *windowSeedCount/2) }
+func TestWindowSeeds(t *testing.T) { testWindowSeeds(t, RunSeed, *windowSeedCount, windowCounters) }
+
+// Random faults are too rare here to reach the last counter reliably, so each of the directed seeds must reach all.
+func TestDishonestWindowSeeds(t *testing.T) {
+	testWindowSeeds(t, RunDishonestSeed, *windowSeedCount/2, windowCounters[:3])
+	runAndReportSeeds(t, func(seed uint64, trace io.Writer) (Coverage, error) {
+		coverage, err := runDishonestFaults(FirstWindowSeed+seed, trace, withholdVotes)
+		for _, name := range windowCounters {
+			if err == nil && coverage["consensus."+name] == 0 {
+				err = fmt.Errorf("directed seed %d: %s is 0, expected at least 1", seed, name)
+			}
+		}
+		return coverage, err
+	}, *windowSeedCount/4)
+}
+
+// withholdVotes makes every ledger lock a chain of blocks that only its next view can commit.
+func withholdVotes(d *dishonestNetwork) {
+	views := map[label.LedgerID]uint64{}
+	for id := range d.Ledgers().All() {
+		views[id] = d.FindLeader(id).Status().View
+	}
+	d.Schedule(3*time.Second, d.DropPackets(func(p *Packet) bool {
+		return carries[*consensus.Vote](p) && p.From.Status().View == views[p.From.ID.Ledger]
+	}))
+	for index := range 24 {
+		d.Schedule(time.Duration(index)*30*time.Millisecond, d.submitRandomOrder)
+	}
+}
 
 // TestStorageFaultWindowSeeds loses, damages and replaces files while several blocks are uncommitted or unsynced.
 func TestStorageFaultWindowSeeds(t *testing.T) {
 	for _, runSeed := range []func(uint64, io.Writer) (Coverage, error){RunCheckpointSeed, RunDamageSeed, RunOldDiskSeed, RunCompactionSeed} {
-		testWindowSeeds(t, runSeed, *windowSeedCount/4)
+		testWindowSeeds(t, runSeed, *windowSeedCount/4, windowCounters)
 	}
 }
 
-// testWindowSeeds also requires that the seeds have several blocks in progress.
-func testWindowSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Coverage, error), count uint64) {
+// testWindowSeeds also requires that the seeds reach counterNames.
+func testWindowSeeds(t *testing.T, runSeed func(uint64, io.Writer) (Coverage, error), count uint64, counterNames []string) {
 	summary := runAndReportSeeds(t, func(seed uint64, trace io.Writer) (Coverage, error) { return runSeed(FirstWindowSeed+seed, trace) }, count)
-	for _, name := range []string{"BlocksPipelined", "BlocksExecutedAhead", "DeepLocks", "ChainsReproposed"} {
+	for _, name := range counterNames {
 		if summary.PassedCount >= 12 && summary.Coverage["consensus."+name] == 0 {
 			t.Errorf("%s is 0 in %d seeds, expected at least 1", name, summary.PassedCount)
 		}
