@@ -107,3 +107,13 @@ A liar cannot cause a change alone, and cannot hide slow execution of another re
 
 We rejected a single measure without reports, "the ledger has a backlog while my stages are idle". It would also cover admission and bandwidth. But it is true under any leader when distance, a full
 channel or an overloaded shared machine limits the ledger, so each of those would cost view changes at the worst moment.
+
+## Two faults that the default pacing and the new rule exposed
+
+The busy scenarios had a fixed interval of 50 ms. They now also run with the default pacing.
+
+- **A change from a live leader often took two views.** The old leader certified one more block after its successor had proposed the locked chain, so the reports had to be renewed. By then the old leader's own report had
+  arrived, with a longer chain, and the successor selected that one. It could not justify its proposal any more, and the view timed out after 1 s. It now selects the reports that fit its proposal.
+  A killed leader cannot cause this, which is why the fault runs never showed it.
+- **A shared stall that ended up to 100 ms after a deadline changed the view.** The probe of the disk begins 100 ms early, and only its lateness beyond the deadline counted as a stall. That was 3 of 140 stalls between
+  0.3 and 1.7 s, and is now none. We found it while looking for the cause of another failure, which was in the test: its stall lasted twice as long at replicas with two syncs.

@@ -37,9 +37,10 @@ func (c *Core) getConfirmationTime(deadline time.Duration) time.Duration {
 	if !c.hasProbedFor(deadline) {
 		return deadline - probeLeadTime
 	}
-	// Only a later reading of the clock shows how long the probe took.
-	allowance := max(stallMultiple*c.timers.stall.getDuration(c.round.probedAt), time.Microsecond)
-	return max(deadline, c.round.probedAt+allowance)
+	if c.timers.elapsed == c.round.probedAt {
+		return c.timers.elapsed + time.Microsecond // The lateness of that Tick is the duration of the probe.
+	}
+	return max(deadline, c.round.probedAt+stallMultiple*c.timers.stall.getDuration(c.round.probedAt))
 }
 
 // confirmTimeout probes the disk shortly before deadline, and reports whether deadline and the allowance have passed.

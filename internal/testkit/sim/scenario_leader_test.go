@@ -212,6 +212,18 @@ func TestEquallySlowReplicasKeepTheirLeader(t *testing.T) {
 	}
 }
 
+// Some of these stalls end just after a follower's deadline, so its probe of the disk is hardly late.
+func TestSharedStallNearThePingDeadlineChangesNoView(t *testing.T) {
+	t.Parallel()
+	for duration := 300 * time.Millisecond; duration <= 400*time.Millisecond; duration += 20 * time.Millisecond {
+		runWhileBusy(t, duration.String(), func(s *busyScenario) {
+			s.stallSharedDisk(duration)
+			s.measureWorstLatency(time.Second)
+			s.expectViewChanges(0)
+		})
+	}
+}
+
 func TestStoppingLeaderHandsOver(t *testing.T) {
 	t.Parallel()
 	runWhileBusy(t, "source", func(s *busyScenario) {
