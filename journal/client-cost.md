@@ -100,6 +100,9 @@ network, at 5,000/s each, so that they shared the host's noise:
 The last was dropped: it showed no gain at that rate, and adds latency. The generator also asks the limiter before signing only while it is being shed, which was 2.4% of the profile.
 What remains needs fewer messages per transfer, or smaller proofs: each outcome carries its own Merkle path, and the client copies and keeps it.
 
+A later look found no larger item. With IFMA the generator took 36 µs per transfer on 10 ledgers at 25,000/s, and 58 on 40 ledgers at 12,000/s, where gRPC, TLS and system calls are a third.
+Three more prefetches, in the goroutine that reads the trace and after a read, are in `experiments/generator-prefetch`. Side by side they took 33 and 31 µs, against 31 and 35 without them.
+
 ## Auditors with many ledgers
 
 A devnet's auditors together took 0.16 cores on 60 ledgers at 20 transfers/s, and 0.20 at 3,000/s. On 10 ledgers at 17,000/s they took 0.17. The fixed part is two queries per ledger every 0.4 to 1 s, and a scan that is limited to 25,000 receipts

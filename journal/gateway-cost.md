@@ -23,6 +23,21 @@ The first filter was used only once it was complete, and its scan began with the
 and reached 19,000 to 20,600/s. That run, and those in [performance.md](../docs/performance.md#gateway), precede the last row. An earlier one after the first two rows, on a host that
 stole up to half of the time, had 9,700; 21,200; 22,600 trades/s from a file, and 11,800; 16,000; 21,500 single requests.
 
+### Checks of owners' files
+
+The four `stat` calls of a sale were 6% of the profile. A cache with a lifetime would sign for a contact that was just replaced. A build instead uses the cached names unchecked, and checks them before it signs.
+It accepts another request's check that started after its own start, and under load there is one, because the read of the inputs takes milliseconds. After a change it builds again.
+In the same step, an idle connection keeps its entry in the pool, which was 2.5%, and an outcome is encoded in reused buffers, which were 9% of the allocated bytes.
+
+Two gateways ran at the same time on 8 shared cores, each against two ledgers of its own, at 5,900 to 6,900 sales/s.
+
+| Change | µs per sale before | After, in the same runs |
+|---|---|---|
+| Shared checks of names, the pool and the buffers | 244; 237; 228 | 220; 222; 215 |
+| A collection every 3 s instead of every second, within the same limit of 512 MiB | 228; 221; 212 | 217; 209; 201 |
+
+The second change gains less at 30,000/s, where that limit allows a collection only every 1.7 s, by our estimate. These runs do not show whether 8 cores now reach that rate.
+
 ## What stands in the way
 
 No function of ours is above 5% any more. Reading and answering HTTP is about a fifth, and allocation and collection of about 25 KB per request another fifth. A request wakes a goroutine

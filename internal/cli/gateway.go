@@ -87,7 +87,7 @@ func prepareServiceHeap() {
 		return
 	}
 	offheap.AdviseHugeHeap(int(min(hugeHeapBytes, heapsize.ReadUsableBytes()/hugeHeapDivisor)))
-	heapsize.ApplyPolicy(heapsize.Policy{Interval: time.Second, MaxExtraBytes: maxExtraBytes})
+	heapsize.ApplyPolicy(heapsize.Policy{Interval: 3 * time.Second, MaxExtraBytes: maxExtraBytes})
 }
 
 func listenForGateway(address, certificateFile, keyFile string) (listener net.Listener, url string, err error) {
