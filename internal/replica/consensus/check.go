@@ -35,7 +35,7 @@ func (c *Core) maybeCheckBlock() bool {
 func (c *Core) maybeConfirmLockedBlock() bool {
 	for height := c.getNextHeight(); height <= c.getLockedHeight() && c.canSign() && !c.isBehind(); height++ {
 		s := c.getSlot(height)
-		if block := c.findBlock(height, s.block.Hash()); s.needsConfirmation(block) {
+		if block := c.findBlock(height, s.block.Hash()); c.needsConfirmation(s, block) && (!c.IsLeader() || s.votes.countInvalid() > 0) {
 			c.checkParts(block, block.assumedParts, func() {})
 			return true
 		}
@@ -97,7 +97,7 @@ func (c *Core) advanceCompleteCheck(s *slot) {
 		c.rejection = check.err
 		c.revertFrom(block.Height)
 		c.truncateSlots(int(c.getOffset(block.Height)))
-	case check.isValid || check.validParts == AllParts:
+	case check.isValid || check.validParts == c.getOrdinaryParts():
 		c.sendPrepare(s, false)
 	case c.IsLeader():
 		c.advanceLeaderCheck(s)
@@ -108,17 +108,18 @@ func (c *Core) advanceCompleteCheck(s *slot) {
 		var err error
 		c.runCheck(block, func(block *Block) { err = c.application.CheckBlock(block) }, func() { check.isValid, check.err = err == nil, err })
 	default:
-		c.checkParts(block, AllParts&^check.validParts, func() { check.validParts = AllParts })
+		parts := c.getOrdinaryParts()
+		c.checkParts(block, parts&^check.validParts, func() { check.validParts = parts })
 	}
 }
 
 // advanceLeaderCheck takes the next step towards the prepare of the leader's own block, whose RequestParts are valid.
-// A partial lock vouches for its MessageParts. If it gets an ordinary one instead, its vote waits for their check.
+// Its vote waits until a partial lock, two votes or its own check vouch for the MessageParts.
 func (c *Core) advanceLeaderCheck(s *slot) {
 	switch block := s.block; {
 	case !block.isDecoded:
 		c.checkParts(block, 0, func() {})
-	case block.assumedParts != 0 && c.partialFailureCount >= maxPartialFailureCount:
+	case block.assumedParts != 0 && block.Height < c.earlyCheckEndHeight:
 		c.checkParts(block, block.assumedParts, func() {})
 	default:
 		s.partialPrepares.digest = c.domain.PartialPrepareDigest(c.state.View, block.Height, block.Hash())
@@ -151,6 +152,7 @@ func (c *Core) checkParts(block *Block, parts PartSet, recordValid func()) {
 			return
 		}
 		block.Decoded, block.assumedParts, block.hasInvalidPart = nil, 0, true
+		c.earlyCheckEndHeight = block.Height + 1 + earlyCheckBlockCount
 		if offset := c.getOffset(block.Height); offset < uint64(len(c.executed)) && c.executed[offset].block == block {
 			c.revertFrom(block.Height)
 		}

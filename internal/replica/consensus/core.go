@@ -56,6 +56,8 @@ type Core struct {
 	congestionWindow int
 	// partialFailureCount is the result of recordLockKind.
 	partialFailureCount uint64
+	// earlyCheckEndHeight follows the earlyCheckBlockCount blocks after the last invalid part.
+	earlyCheckEndHeight uint64
 
 	stages     [eventloop.StageCount]stage
 	round      round

@@ -12,7 +12,7 @@ import (
 // While all four replicas keep up, each follower checks only some parts of a block, and sends a
 // partial prepare. The partial prepares of all three followers form a lock. Two replicas, and
 // so an honest one, have then checked each part: the leader and a follower each request part,
-// and two followers each message part. A follower that gets no lock in time checks the rest,
+// and two followers each message part. A follower that gets no lock in time checks more,
 // and sends a prepare of the same block.
 const (
 	// FollowerCount is the number of request parts, and that of message parts.
@@ -31,6 +31,10 @@ const (
 	// They wait again at each multiple of partialRetryInterval, so that all choose the same height.
 	maxPartialFailureCount = 4
 	partialRetryInterval   = 16
+
+	// After an invalid part, the leader checks the MessageParts of earlyCheckBlockCount blocks before
+	// its prepare. A forging ledger could otherwise make it execute each block again after the votes.
+	earlyCheckBlockCount = 64
 
 	// The wait for a partial lock is the sum of minPartialTimeout, the processing time of the payload,
 	// and a fraction of the block interval. That is larger on a busy machine, where a peer may wait for a CPU.
@@ -54,9 +58,19 @@ func (s *slot) getPrepares(isPartial bool) *collector {
 	return &s.prepares
 }
 
-// needsConfirmation reports whether the vote for s must wait for a check of the parts that the decoded form of block assumes to be valid.
-func (s *slot) needsConfirmation(block *Block) bool {
-	return !s.hasPartialLock && block.assumedParts != 0
+// needsConfirmation reports whether the vote for s must wait until the parts that the decoded form of block assumes to be valid are known to be so.
+func (c *Core) needsConfirmation(s *slot, block *Block) bool {
+	return !s.hasPartialLock && block.assumedParts != 0 && !c.hasSigned(&s.votes)
+}
+
+// isConfirmedByVotes reports whether two followers, and so an honest one, have voted for header. The
+// leader needs those votes anyway, so it checks MessageParts only after a vote for another result.
+func (c *Core) isConfirmedByVotes(s *slot, header *proof.Header) bool {
+	if s.votes.received.Len() < proof.QuorumSize-1 {
+		return false
+	}
+	s.votes.setDigest(proof.VoteDigest(c.state.View, header.Hash()))
+	return c.verifyCollected(&s.votes, proof.QuorumSize-1)
 }
 
 // recordLockKind counts the consecutive blocks that were large enough for a partial lock and got an ordinary one.
@@ -83,10 +97,19 @@ func (c *Core) startsWithPartialCheck(block *Block) bool {
 		!hasSlowRounds && !hasLaggingPeer && (!c.hasDistantPeer(len(block.Payload)) || !c.application.HasIdleCPU()) && (c.expectsPartialLock(block) || c.isLarge(block))
 }
 
+// getRequestPart returns that of the follower at offset in the cyclic order of followers, from this one on.
+func (c *Core) getRequestPart(offset uint8) PartSet {
+	return 1 << (((c.index+FollowerCount-c.Leader())%proof.ReplicaCount + offset) % FollowerCount)
+}
+
+// getOrdinaryParts returns what a follower checks for an ordinary prepare. Each omits
+// another request part, so two signers of any lock have checked each part.
+func (c *Core) getOrdinaryParts() PartSet { return AllParts &^ c.getRequestPart(1) }
+
 // getOwnParts returns a follower's request part and the two other message parts. Keys select
 // the parts, so a follower with the requests of a very busy key does not get its messages too.
 func (c *Core) getOwnParts() PartSet {
-	requestPart := PartSet(1) << ((c.index + FollowerCount - c.Leader()) % proof.ReplicaCount)
+	requestPart := c.getRequestPart(0)
 	return requestPart | MessageParts&^(requestPart<<FollowerCount)
 }
 

@@ -56,8 +56,8 @@ func TestPartialLocksResumeWithTheFirstTimelyBlock(t *testing.T) {
 		return isPrepare && sent.from.index == 3
 	}
 	for index := range maxPartialFailureCount + 2 {
-		if parts := commitInput(c, fmt.Sprint("late", index), isPrepareOfLastFollower); parts[0] != MessageParts {
-			t.Errorf("the leader has checked parts %b of block %d without a partial lock, expected %b", parts[0], index, MessageParts)
+		if parts := commitInput(c, fmt.Sprint("late", index), isPrepareOfLastFollower); parts[0] != 0 || parts[1]|parts[2] != AllParts || parts[1] == AllParts {
+			t.Errorf("the replicas have checked parts %b of block %d without a partial lock, expected none at the leader and five at each follower", parts, index)
 		}
 	}
 	follower := c.nodes[1].core
@@ -84,5 +84,19 @@ func TestPartialTimeoutDoesNotRunDuringExecution(t *testing.T) {
 	follower.endTaskOf(eventloop.ExecuteStage)
 	if count := waitForTimeouts(); countDuringExecution != 0 || count != 1 {
 		t.Errorf("PartialPrepareTimeouts is %d during the execution and %d after it, expected 0 and 1", countDuringExecution, count)
+	}
+}
+
+func TestLeaderChecksMessagesEarlyAfterAForgery(t *testing.T) {
+	c := newClusterWithOptions(t, stagedPartialOptions)
+	c.runFor(0, deliverAll)
+	commitInput(c, unsignedInput+"0", deliverAll)
+	for index := range earlyCheckBlockCount + 1 {
+		if parts := commitInput(c, fmt.Sprint("valid", index), deliverAll); (parts[0] == MessageParts) != (index < earlyCheckBlockCount) {
+			t.Fatalf("the leader has checked parts %b of block %d after the forgery, expected MessageParts in the first %d", parts[0], index, earlyCheckBlockCount)
+		}
+	}
+	if count := c.nodes[0].core.counters.InvalidSignatures; count != 0 {
+		t.Errorf("InvalidSignatures is %d after honest votes for another result, expected 0", count)
 	}
 }

@@ -25,10 +25,20 @@ func (s *collector) add(index uint8, signed [64]byte) {
 	}
 }
 
+func (s *collector) countInvalid() int { return (s.checked &^ s.valid).Len() }
+
 func (c *Core) hasSigned(collected *collector) bool { return collected.received.Contains(c.index) }
 
+// setDigest forgets the verdicts on the signatures of another digest.
+func (s *collector) setDigest(digest proof.Hash) {
+	if s.digest != digest {
+		s.digest, s.checked, s.valid = digest, 0, 0
+	}
+}
+
 func (c *Core) addOwnSignature(collected *collector, digest proof.Hash) {
-	collected.digest = digest
+	collected.setDigest(digest)
+	collected.checked = collected.valid // collectQuorum counts the invalid ones.
 	collected.add(c.index, c.signer.Sign(digest))
 	collected.checked |= 1 << c.index
 	collected.valid |= 1 << c.index
@@ -46,16 +56,13 @@ func (c *Core) findCollectingSlot(signed *RoundSignature) *slot {
 	return nil
 }
 
-// collectQuorum returns a quorum that includes the replica's own signature, if it has one. It
-// verifies nothing until one is possible, and then only as many as it needs.
-func (c *Core) collectQuorum(collected *collector) (quorum proof.Certificate, found bool) {
-	if collected.digest == (proof.Hash{}) {
-		return quorum, false
-	}
-	for collected.valid.Len() < proof.QuorumSize {
-		unchecked, missingCount := collected.received&^collected.checked, proof.QuorumSize-collected.valid.Len()
+// verifyCollected reports whether count signatures are valid. It verifies nothing
+// until that is possible, and then only as many as it needs.
+func (c *Core) verifyCollected(collected *collector, count int) bool {
+	for collected.valid.Len() < count {
+		unchecked, missingCount := collected.received&^collected.checked, count-collected.valid.Len()
 		if unchecked.Len() < missingCount {
-			return quorum, false
+			return false
 		}
 		items, signers := make([]signing.Item, 0, missingCount), make([]uint8, 0, proof.QuorumSize)
 		for index := uint8(0); len(items) < missingCount; index++ {
@@ -70,10 +77,22 @@ func (c *Core) collectQuorum(collected *collector) (quorum proof.Certificate, fo
 			collected.checked |= 1 << index
 			if valid[position] {
 				collected.valid |= 1 << index
-			} else {
-				c.counters.InvalidSignatures++
 			}
 		}
+	}
+	return true
+}
+
+// collectQuorum returns a quorum that includes the replica's own signature, if it has one.
+func (c *Core) collectQuorum(collected *collector) (quorum proof.Certificate, found bool) {
+	if collected.digest == (proof.Hash{}) {
+		return quorum, false
+	}
+	invalidCount := collected.countInvalid()
+	found = c.verifyCollected(collected, proof.QuorumSize)
+	c.counters.InvalidSignatures += uint64(collected.countInvalid() - invalidCount)
+	if !found {
+		return quorum, false
 	}
 	quorum.View = c.state.View
 	for index := range uint8(proof.ReplicaCount) {

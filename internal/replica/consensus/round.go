@@ -114,7 +114,7 @@ func (c *Core) runRound() (isChanged bool) {
 		c.maybeAcceptLocks()
 	}
 	isChanged = c.advanceStages() || isChanged
-	c.maybeVote()
+	isChanged = c.maybeVote() || isChanged
 	return c.IsLeader() && c.maybeCertify() || isChanged
 }
 
@@ -170,17 +170,21 @@ func (c *Core) maybeAcceptLocks() {
 }
 
 // maybeVote votes in the order of heights, because each result depends on those before it.
-func (c *Core) maybeVote() {
+// It reports whether the leader has just found that a follower's vote is for another result.
+func (c *Core) maybeVote() (hasNewMismatch bool) {
 	if c.isBehind() || c.err != nil || c.syncedLock == nil || c.syncedLock.View() != c.state.View {
-		return
+		return false
 	}
 	for height := c.getNextHeight(); height <= min(c.syncedLock.Height, c.getExecutedHeight()); height++ {
 		s, executed := c.getSlot(height), c.executed[c.getOffset(height)]
-		if executed.block.Hash() != s.block.Hash() || s.needsConfirmation(executed.block) || c.awaitsSyncedParent(s.block) {
-			return
+		if executed.block.Hash() != s.block.Hash() || c.awaitsSyncedParent(s.block) {
+			return false
 		}
 		if c.hasSigned(&s.votes) {
 			continue
+		}
+		if mismatchCount := s.votes.countInvalid(); c.needsConfirmation(s, executed.block) && !c.isConfirmedByVotes(s, &executed.header) {
+			return s.votes.countInvalid() > mismatchCount
 		}
 		if height > c.round.preparedHeight {
 			c.counters.VotesWithoutPrepare++
@@ -191,11 +195,12 @@ func (c *Core) maybeVote() {
 		c.addOwnSignature(&s.votes, proof.VoteDigest(c.state.View, executed.header.Hash()))
 		c.sendMessage(c.Leader(), &Vote{c.getOwnSignature(s, &s.votes)})
 	}
+	return false
 }
 
 // maybeCertify reports whether it has produced the certificate of the next block.
 func (c *Core) maybeCertify() bool {
-	if len(c.round.slots) == 0 || c.isBehind() || c.getExecutedHeight() == c.CommittedHeight() {
+	if len(c.round.slots) == 0 || c.isBehind() || c.getExecutedHeight() == c.CommittedHeight() || !c.hasSigned(&c.round.slots[0].votes) {
 		return false
 	}
 	votes, found := c.collectQuorum(&c.round.slots[0].votes)
