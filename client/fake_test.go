@@ -47,6 +47,8 @@ type fakeNetwork struct {
 	keys      map[proof.ReplicaID]ed25519.PrivateKey
 	height    atomic.Uint64
 	script    atomic.Pointer[fakeScript]
+	// roundTrips has, by ledger, the latency of new connections.
+	roundTrips [label.MaxLedgers]atomic.Int64
 }
 
 type fakeScript struct {
@@ -71,6 +73,39 @@ type fakeReplica struct {
 	service.UnimplementedReplicaServer
 	network *fakeNetwork
 	id      proof.ReplicaID
+}
+
+type delayedListener struct {
+	net.Listener
+	roundTrip *atomic.Int64
+}
+
+// delayedConn sends the bytes of each Write after roundTrip, in order.
+type delayedConn struct {
+	net.Conn
+	roundTrip time.Duration
+	lastSent  chan struct{}
+}
+
+func (l delayedListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil || l.roundTrip.Load() == 0 {
+		return connection, err
+	}
+	return &delayedConn{Conn: connection, roundTrip: time.Duration(l.roundTrip.Load())}, nil
+}
+
+func (c *delayedConn) Write(data []byte) (int, error) {
+	previous, sent, data := c.lastSent, make(chan struct{}), slices.Clone(data)
+	c.lastSent = sent
+	time.AfterFunc(c.roundTrip, func() {
+		if previous != nil {
+			<-previous
+		}
+		_, _ = c.Conn.Write(data) // The next Read reports a closed connection.
+		close(sent)
+	})
+	return len(data), nil
 }
 
 func requireNoError(t testing.TB, err error) {
@@ -116,7 +151,7 @@ func startFakeLedgers(t testing.TB, id receipt.NetworkID, ledgerCount int) *fake
 		server := grpc.NewServer(grpc.Creds(credentials.NewTLS(replica.NewListenConfig())),
 			grpc.ForceServerCodec(service.Codec{}), grpc.MaxRecvMsgSize(api.MaxRequestBatchBytes))
 		service.RegisterReplicaServer(server, &fakeReplica{network: network, id: id})
-		go func() { _ = server.Serve(listener) }()
+		go func() { _ = server.Serve(delayedListener{listener, &network.roundTrips[id.Ledger]}) }()
 		t.Cleanup(server.Stop)
 	}
 	certificate, err := identity.IssueCertificate(authorityKey, identity.Client{

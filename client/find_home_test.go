@@ -152,14 +152,12 @@ func TestPanelRevealsASecondCopyOfTheHome(t *testing.T) {
 	}
 }
 
-// requireTaintFromWitness searches a receipt while only the result of selectWitness has evidence against its controller.
-func (n *fakeNetwork) requireTaintFromWitness(t *testing.T, search func(context.Context, ...receipt.ID) ([]Receipt, error), selectWitness func(labelLedgers label.Set) label.LedgerID) {
-	c := n.client
-	c.activeGracePeriod, c.recordGracePeriod = hangTimeout, hangTimeout
+// scriptWitness gives only witness evidence against the controller of homeID.
+func (n *fakeNetwork) scriptWitness(witness label.LedgerID) {
 	view := n.newConfirmedView(1, sourceLedger, destinationLedger)
-	declaration := proof.Declaration{Network: c.Network(), Ledger: destinationLedger, Reason: "test"}
+	declaration := proof.Declaration{Network: n.client.Network(), Ledger: destinationLedger, Reason: "test"}
 	declaration.Sign(n.authority)
-	witness, script := selectWitness(view.Label.Ledgers()), newHomeScript(label.Set{}, view, view)
+	script := newHomeScript(label.Set{}, view, view)
 	script.exchange = func(replica proof.ReplicaID, _ *api.RequestBatch, response *api.ResponseBatch) error {
 		if replica.Ledger == witness {
 			response.FaultyLedgers = []byte{byte(destinationLedger)}
@@ -170,6 +168,13 @@ func (n *fakeNetwork) requireTaintFromWitness(t *testing.T, search func(context.
 		return encodeQuery(auditquery.Fault{Kind: declaration.RequestKind(), Payload: declaration.AppendTo(nil)})
 	}
 	n.setScript(script)
+}
+
+// requireTaintFromWitness searches a receipt while only the result of selectWitness has evidence against its controller.
+func (n *fakeNetwork) requireTaintFromWitness(t *testing.T, search func(context.Context, ...receipt.ID) ([]Receipt, error), selectWitness func(labelLedgers label.Set) label.LedgerID) {
+	c := n.client
+	c.activeGracePeriod, c.recordGracePeriod = hangTimeout, hangTimeout
+	n.scriptWitness(selectWitness(label.NewSet(sourceLedger, destinationLedger)))
 	c.RefreshManifest(newContext(t, hangTimeout))
 	found, err := search(newContext(t, hangTimeout), homeID)
 	requireNoError(t, err)
@@ -285,6 +290,23 @@ func TestSearchShowsEvidenceOfALedgerOutsideThePanel(t *testing.T) {
 	network.requireTaintFromWitness(t, network.client.FindReceipts, func(labelLedgers label.Set) label.LedgerID {
 		return label.NewRangeSet(2 * panelSize).Subtract(network.client.listPanel().Union(labelLedgers)).First()
 	})
+}
+
+func TestSearchShowsEvidenceOfADistantLedger(t *testing.T) {
+	t.Parallel()
+	// A loaded machine can make a round trip outlast activeGracePeriod, so each attempt has a new client.
+	for ctx := newContext(t, hangTimeout/4); ; {
+		network := startHomeNetwork(t, 3)
+		network.roundTrips[thirdLedger].Store(int64(activeGracePeriod * 2 / 3))
+		network.scriptWitness(thirdLedger)
+		found, err := network.client.FindReceipts(ctx, homeID)
+		if err == nil && found[0].TaintedBy == label.NewSet(destinationLedger) {
+			return
+		}
+		if ctx.Err() != nil {
+			t.Fatalf("result is %+v with error %v, expected a taint by %d", found, err, destinationLedger)
+		}
+	}
 }
 
 func TestSearchOfAllLedgersAsksTheHomeOfTheID(t *testing.T) {

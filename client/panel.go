@@ -87,3 +87,35 @@ func (c *Client) collectReports(ctx context.Context, ledgers label.Set) label.Se
 	})
 	return unavailable
 }
+
+// collectAllReports is collectReports for all ledgers, but also waits for the handshakes of a distant one, which take several round trips.
+func (c *Client) collectAllReports(ctx context.Context) label.Set {
+	unavailable := c.collectReports(ctx, c.keyring.RemainingLedgers())
+	responses := callLedgers(unavailable, func(ledger label.LedgerID) (struct{}, error) {
+		return struct{}{}, c.getSession(ledger).waitForReportsWhileReceiving(ctx)
+	})
+	for range cap(responses) {
+		if response := <-responses; response.err == nil {
+			unavailable.Remove(response.ledger)
+		}
+	}
+	return unavailable
+}
+
+// waitForReportsWhileReceiving is waitForReports, but also fails once no replica has sent anything for activeGracePeriod.
+func (s *session) waitForReportsWhileReceiving(ctx context.Context) error {
+	for {
+		var receivedAt time.Duration
+		for _, replica := range s.streams {
+			receivedAt = max(receivedAt, time.Duration(replica.receivedAt.Load()))
+		}
+		timeout := receivedAt + activeGracePeriod - time.Since(clockOrigin)
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		err := s.waitForReports(attemptContext, reportLifetime)
+		isFinal := err == nil || timeout <= 0 || attemptContext.Err() == nil || ctx.Err() != nil
+		cancel()
+		if isFinal {
+			return err
+		}
+	}
+}

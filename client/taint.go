@@ -37,7 +37,7 @@ func (c *Client) AddTaint(ctx context.Context, records []Receipt) error {
 	if !slices.ContainsFunc(views, func(view *message.ReceiptView) bool { return view.Status.IsLive() }) {
 		return nil
 	}
-	unavailable := c.collectReports(ctx, c.keyring.RemainingLedgers())
+	unavailable := c.collectAllReports(ctx)
 	unreported, err := c.verifyViews(ctx, views)
 	for index := range records {
 		if record := &records[index]; record.Status.IsLive() {
