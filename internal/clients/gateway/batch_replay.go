@@ -18,7 +18,7 @@ func (b *batchCall) newKeyedOperation(job batchJob) (*keyedOperation, error) {
 	fingerprint, err := hashOperation("/v1/"+job.trade.Op, job.trade.Operation)
 	checkInputs := func(stored *client.Request) error { return b.checkProducedInputs(job, stored) }
 	return &keyedOperation{
-		header: job.trade.ID, isFromFile: true, fingerprint: fingerprint, limits: &b.limits, selectsInputs: wallet.SelectsInputs(job.trade.Operation), checkInputs: checkInputs,
+		header: job.trade.ID, isFromFile: true, fingerprint: fingerprint, limits: &b.limits, selectsInputs: wallet.GetQuantityTerms(job.trade.Operation) != nil, checkInputs: checkInputs,
 	}, err
 }
 

@@ -39,7 +39,7 @@ func (g *gateway) submitOperation(newOperation func() wallet.Operation) handler 
 		if keyed == nil {
 			return g.submitWithoutKey(ctx, build)
 		}
-		keyed.build, keyed.selectsInputs = build, wallet.SelectsInputs(operation)
+		keyed.build, keyed.selectsInputs = build, wallet.GetQuantityTerms(operation) != nil
 		outcome, _, err := g.settler.settleOnce(ctx, keyed)
 		return g.describeOutcome(ctx, &outcome), err
 	}
@@ -86,7 +86,7 @@ func (g *gateway) issueWarrant(request *http.Request) (any, error) {
 
 func (c *call) buildRoutableRequest(ctx context.Context, operation wallet.Operation) (*client.Request, error) {
 	buildContext := ctx
-	if wallet.SelectsInputs(operation) {
+	if wallet.GetQuantityTerms(operation) != nil {
 		memory := &memoryReservation{limit: c.memory.limit, tokenName: c.tokenName}
 		defer memory.releaseBytes()
 		buildContext = listing.WithReservation(ctx, memory.reserveListedReceipts)

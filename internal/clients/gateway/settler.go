@@ -43,7 +43,7 @@ type keyedOperation struct {
 	limits      *TokenLimits
 	// build is the only step that validates the operation: an error for a retry would hide that its order was sent.
 	build func() (*client.Request, error)
-	// selectsInputs is the result of wallet.SelectsInputs.
+	// selectsInputs means that the operation has wallet.QuantityTerms.
 	selectsInputs bool
 	// checkInputs, unless nil, tells apart operations with equal fingerprints. It returns errKeyReused for the request of another one.
 	checkInputs func(stored *client.Request) error

@@ -30,6 +30,18 @@ func buildFile(column int, values ...string) string {
 	return strings.Join(lines, "")
 }
 
+// A spreadsheet exports a cell in a currency format with its code.
+func TestAmountMayHaveItsCode(t *testing.T) {
+	options := Options{Manifest: &proof.Manifest{Kinds: []proof.KindInfo{{Code: "USD", Decimals: 2}}}}
+	file, err := parseText(header+"W1,USD,,\"1.250,50\u00a0USD\",,bob\nW2,USD,,usd 2.000,,bob\n", options)
+	if err != nil || file.Warrants[0].Quantity != 125050 || file.Warrants[1].Quantity != 200000 {
+		t.Errorf("the result is %+v with error %v, expected 125050 and 200000", file, err)
+	}
+	if _, err := parseText(header+"W1,USD,,1.50 EUR,,bob\n", options); !errors.Is(err, ErrInvalidFile) {
+		t.Errorf("for another code, error is %v, expected ErrInvalidFile", err)
+	}
+}
+
 func TestMixedNumberConventionsAreRefused(t *testing.T) {
 	for _, quantities := range [][]string{{"24,950", "25,125", "24.5"}, {"24.5", "24,950"}, {"24.950", "24,5"}, {"24,950", "1 024.5"}, {"0.125", "1,250"}} {
 		requireRefusal(t, buildFile(columnQuantity, quantities...), "is ambiguous")

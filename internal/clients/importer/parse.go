@@ -136,7 +136,11 @@ func (p *parser) inferNumberConvention() (rowCount int) {
 	p.convention = spreadsheet.NewNumberConvention(p.options.DecimalMark, "--decimal ")
 	for current, err := range p.table.IterateRows {
 		if err == nil {
-			p.convention.ObserveNumber(current.Cells[p.table.RequiredIndexes[columnQuantity]], current.Number)
+			quantity := current.Cells[p.table.RequiredIndexes[columnQuantity]]
+			if registered := p.options.Manifest.FindKind(current.Cells[p.table.RequiredIndexes[columnCommodity]]); registered != nil {
+				quantity = registered.TrimCode(quantity)
+			}
+			p.convention.ObserveNumber(quantity, current.Number)
 			rowCount++
 		}
 	}

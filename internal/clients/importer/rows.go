@@ -135,7 +135,7 @@ func (p *parser) convertAmount(warrant *message.Warrant, kind *proof.KindInfo, v
 	if unit := identifier.Clean(values[columnUnit]); unit != "" && !strings.EqualFold(unit, kind.Code) {
 		return p.wrapError(columnUnit, fmt.Errorf("the cell is %q, expected %s or an empty cell", unit, kind.Code))
 	}
-	number, err := p.convention.ParseNumber(values[columnQuantity])
+	number, err := p.convention.ParseNumber(kind.TrimCode(values[columnQuantity]))
 	if err == nil {
 		warrant.Kind = kind.Code
 		warrant.Quantity, err = kind.ParseAmount(number)

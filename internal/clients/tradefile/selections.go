@@ -7,21 +7,6 @@ import (
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
-// getQuantityTerms returns nil unless t selects receipts.
-func (t *Trade) getQuantityTerms() *wallet.QuantityTerms {
-	var terms *wallet.QuantityTerms
-	switch operation := t.Operation.(type) {
-	case *wallet.Transfer:
-		terms = &operation.QuantityTerms
-	case *wallet.Merge:
-		terms = &operation.QuantityTerms
-	}
-	if terms == nil || terms.Kind == "" && terms.PayKind == "" {
-		return nil
-	}
-	return terms
-}
-
 // listParties returns the owners whose receipts t selects, and the others whose holdings it changes.
 // isComplete is false if it has an input whose owner it does not state.
 func (t *Trade) listParties() (payers, others []string, isComplete bool) {
@@ -46,7 +31,7 @@ func (t *Trade) listParties() (payers, others []string, isComplete bool) {
 // linkSelections makes a trade that selects an owner's receipts follow the earlier trades that can change that owner's holdings,
 // and keeps it from selecting a receipt that a later trade names by its ID.
 func (r *inputResolver) linkSelections(trades []*Trade) {
-	if !slices.ContainsFunc(trades, func(trade *Trade) bool { return trade.getQuantityTerms() != nil }) {
+	if !slices.ContainsFunc(trades, func(trade *Trade) bool { return wallet.GetQuantityTerms(trade.Operation) != nil }) {
 		return
 	}
 	lastUses := map[receipt.ID]int{}
@@ -62,7 +47,7 @@ func (r *inputResolver) linkSelections(trades []*Trade) {
 			}
 		}
 		payers, others, isComplete := trade.listParties()
-		if terms := trade.getQuantityTerms(); terms != nil {
+		if terms := wallet.GetQuantityTerms(trade.Operation); terms != nil {
 			terms.IsExcluded = func(id receipt.ID) bool { return lastUses[id] > position }
 			trade.followTrades(changes[0])
 			if hasUnstatedOwners {

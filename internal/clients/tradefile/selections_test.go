@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -37,10 +38,10 @@ last;transfer;;USD;1;e;f;1;;;;;
 	if expected := []string{"deposit sale", "sale proceeds", "unstated last"}; !slices.Equal(edges, expected) {
 		t.Errorf("edges are %q, expected %q", edges, expected)
 	}
-	if terms := trades[3].getQuantityTerms(); terms.IsExcluded(earlier) || !terms.IsExcluded(later) {
+	if terms := wallet.GetQuantityTerms(trades[3].Operation); terms.IsExcluded(earlier) || !terms.IsExcluded(later) {
 		t.Error("expected the selection to exclude only the receipt that a later trade names")
 	}
-	if amount := trades[1].getQuantityTerms().PayAmount; amount != "250.5" {
+	if amount := wallet.GetQuantityTerms(trades[1].Operation).PayAmount; amount != "250.5" {
 		t.Errorf("pay_amount is %q, expected 250.5", amount)
 	}
 }

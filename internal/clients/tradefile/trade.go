@@ -119,7 +119,7 @@ func (t *Trade) getBuyer() string {
 
 // keepsIDs reports whether each output of t has the ID of the input at its index.
 func (t *Trade) keepsIDs() bool {
-	if terms := t.getQuantityTerms(); terms != nil && terms.Kind != "" {
+	if terms := wallet.GetQuantityTerms(t.Operation); terms != nil && terms.Kind != "" {
 		return false
 	}
 	return t.Op != "issue" && t.Op != "merge" && t.Op != "split" && t.Op != "redeem"

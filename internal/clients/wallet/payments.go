@@ -53,15 +53,19 @@ func (t *Transfer) ListPayments() (payments []Payment) {
 	return payments
 }
 
-// SelectsInputs reports whether the wallet selects inputs for operation.
-func SelectsInputs(operation Operation) bool {
+// GetQuantityTerms returns nil unless the wallet selects inputs for operation.
+func GetQuantityTerms(operation Operation) *QuantityTerms {
+	var terms *QuantityTerms
 	switch typed := operation.(type) {
 	case *Transfer:
-		return typed.Kind != "" || typed.PayKind != ""
+		terms = &typed.QuantityTerms
 	case *Merge:
-		return typed.Kind != ""
+		terms = &typed.QuantityTerms
 	}
-	return false
+	if terms == nil || terms.Kind == "" && terms.PayKind == "" {
+		return nil
+	}
+	return terms
 }
 
 // checkQuantityTerms rejects each combination of fields that t would ignore in part.
