@@ -137,6 +137,7 @@ func (s *selector) buildRequest(destination label.LedgerID) (*Request, error) {
 		return nil, err
 	}
 	request.reservation = s.reservation
+	s.client.rememberChanges(request)
 	time.AfterFunc(time.Until(request.ID.Deadline().Time()), s.reservation.release)
 	return request, nil
 }
@@ -153,13 +154,18 @@ func (s *selector) selectInputs(ctx context.Context, source *Source, choose choo
 	var busyIDs []receipt.ID
 	// A ledger that is down delays only a selection for which the others do not suffice.
 	listContext, _ := WithFailFast(ctx)
+	changePool := s.newPool(source)
+	changePool.addViews(s.client.readChange(listContext, source))
+	if items, states, err := choose(changePool); err == nil {
+		s.addInputs(items, states)
+		return nil
+	}
 	changedAt := time.Now()
 	for interval := minSelectionInterval; ; interval = min(interval*3/2, maxSelectionInterval) {
 		pool := s.newPool(source)
 		items, states, err := s.chooseFromParts(listContext, pool, choose)
 		if err == nil {
-			s.reservation.addStates(states)
-			s.items, s.states = append(s.items, items...), append(s.states, states...)
+			s.addInputs(items, states)
 			return nil
 		}
 		if listContext != ctx && (errors.Is(err, ErrUnavailable) || len(pool.busyIDs) == 0 && !pool.unavailable.IsEmpty()) {
@@ -176,6 +182,11 @@ func (s *selector) selectInputs(ctx context.Context, source *Source, choose choo
 			return pool.explainError(err)
 		}
 	}
+}
+
+func (s *selector) addInputs(items []receipt.Item, states []receipt.State) {
+	s.reservation.addStates(states)
+	s.items, s.states = append(s.items, items...), append(s.states, states...)
 }
 
 func (s *selector) chooseFromParts(ctx context.Context, pool *candidatePool, choose chooseFunc) ([]receipt.Item, []receipt.State, error) {

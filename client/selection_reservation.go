@@ -14,6 +14,7 @@ type reservationTable struct {
 	// reserved has the states that an order has selected. A spent one stays until that order's deadline, because a listing can still show it.
 	reserved    map[stateKey]*reservation
 	sourceLocks map[sourceKey]*sourceLock
+	changes     map[sourceKey]changeLocation
 }
 
 type stateKey struct {

@@ -55,7 +55,7 @@ func TestCash(t *testing.T) {
 	t.Run("units", func(t *testing.T) { testUnits(profile{t: t, directory: user.directory}, staleManifest) })
 	for name, run := range map[string]func(profile){
 		"issuers": testCashIssuers, "selection": testSelection, "concurrent selections": testConcurrentSelections,
-		"many receipts": testSelectionOfManyReceipts, "rare receipts": testSelectionOfRareReceipts,
+		"many receipts": testSelectionOfManyReceipts, "remembered change": testRememberedChange, "rare receipts": testSelectionOfRareReceipts,
 		"delivery against payment": testDeliveryAgainstPayment,
 	} {
 		t.Run(name, func(t *testing.T) { run(profile{t: t, directory: user.directory}) })
@@ -148,6 +148,33 @@ func testConcurrentSelections(p profile) {
 	group.Wait()
 	p.requireTotals(payer, "USD: 93.94 USD")
 	p.requireTotals(payee, "USD: 6.06 USD")
+}
+
+// One client pays from its last change, and must notice when that is too small or frozen.
+func testRememberedChange(p profile) {
+	name, sdk := p.newCashOwner("10.00", "0"), p.openClient()
+	owner := *runForResult[struct{ Receipts []display.Receipt }](p, "holdings", "--owner", name).Receipts[0].Owner
+	signer, err := client.LoadSigner(p.directory, owner)
+	requireNoError(p.t, err)
+	pay := func(cents, expectedInput uint64) (change receipt.ID) {
+		p.t.Helper()
+		payment := client.Payment{Source: client.Source{Kind: "USD", Owner: client.Owner{PublicKey: owner, Signer: signer}}, Quantity: cents, To: sdk.Manifest().Ledgers[0].OperatorKey}
+		request, err := sdk.BuildPayments(newContext(p.t), nil, nil, []client.Payment{payment}, 1, client.Options{})
+		requireNoError(p.t, err)
+		requireDeepEqual(p.t, "quantity of the input", request.InputStates[0].Backing.Total(), expectedInput)
+		request.Sign(signer)
+		outcome, err := sdk.Submit(newContext(p.t), request)
+		requireNoError(p.t, err)
+		requireDeepEqual(p.t, "status", outcome.Status, client.Saved)
+		return outcome.Receipts[1].State.ID
+	}
+	pay(100, 1000)
+	for _, amount := range []string{"2.00", "50.00"} {
+		p.runCommand("issue", "--ledger", "0", "--owner", name, "--kind", "USD", "--quantity", amount, "--warrant", rand.Text())
+	}
+	pay(100, 900) // A listing would give the smallest receipt that covers it.
+	p.runCommand("freeze", pay(1000, 5000).String(), "--reference", "order 2")
+	pay(100, 200)
 }
 
 func testSelectionOfManyReceipts(p profile) {
