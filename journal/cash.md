@@ -45,7 +45,47 @@ An issuance over HTTP took 5 to 19 ms for every owner.
 | A ledger that is down delayed every selection | The first listing fails fast. Only a selection that the others cannot cover waits. | 10 s | 0.23 s; 3.6 s until a client knows that a silent ledger is down |
 | A selection that fails sorted the whole list again after each part | It keeps only the 1,024 largest divisible receipts. | 4.5-4.9 s | 3.0-3.1 s |
 
-The last case must still read all 500,000 receipts, which takes `holdings` 3.6 s. So can a selection that needs a few large receipts among them.
+The last case still read all 500,000 receipts, which takes `holdings` 3.6 s.
+
+## An owner of 2 million receipts
+
+Seconds and peak memory of one `transfer` command, with 12 replicas on the same 8 cores. Each earlier version ran once, and the last three times.
+
+| Selection | At first | Bounded pool, and a minimum for divisible receipts | Also without lots of a size that the pool has 1,024 of |
+|---|---|---|---|
+| 15 of the 20 large receipts among small cash | 7.4 s, 780 MB | 1.2 s, 69 MB | 1.1-1.3 s |
+| More cash than 1,024 receipts hold | 11.3 s, 1,207 MB | 1.2 s, 69 MB | 1.1-1.2 s |
+| 510 t from lots of 25 t, which is impossible | 44.2 s, 2,117 MB | 26.2 s, 81 MB | 1.1-1.5 s, 69 MB |
+
+The pool had pointed into each part, and so kept all of them in memory. Both filters run at the replicas and lose no solution. Lots that all differ in weight have no such filter, so an impossible quantity
+still reads them all. The pool then keeps a sample of 8,192, and the error says that the search was bounded. A gateway reserves the peak of the pool and one part, at most about 26 MiB.
+
+The worst remaining gap was a trade file of one payer, whose rows are serial and each listed all ledgers. A client now first reads the payer's last change. Seconds for 40 payments of 0.10 USD, alternating two gateways:
+
+| The payer has | Listing | Change first |
+|---|---|---|
+| 10 receipts | 1.71; 1.77; 2.46 | 0.80; 0.79; 0.78 |
+| 2 million | 3.56; 3.50; 3.40 | 0.77; 0.78; 0.80 |
+
+It gains nothing if the change is too small: 50 payments of 12.34 USD from receipts of 1 to 100 USD took 5.0 s before and 5.4 s afterwards, because each takes the smallest receipt that covers it.
+One payer still gets at most 50 payments per second. More would need several receipts in flight, and a file promises that a row sees the earlier ones' results.
+
+## Selecting again
+
+The command first selected again after any `input_not_active` or `input_mismatch`. But `REFUSED` is the word of the source or the destination, so a dishonest one could have refused each of 64 attempts and settled them all.
+The client now asks the issuers of the selected receipts. One must no longer have an input, and none may have reserved or registered the order. This does not cover a receipt whose own registration a dishonest
+ledger is withholding, or a destination that [half-applies](../docs/trust-model.md#what-a-dishonest-ledger-can-still-do) an order of several issuers.
+
+| Under an idempotency key | Result |
+|---|---|
+| Any retry selects again | A client that was told `PENDING`, saw the refusal and paid under a new key, pays twice if the old key is replayed. |
+| Only the first call does | The same, if a retry overtakes that call. |
+| The first call and the retries race for one record per order: a successor or an end marker (chosen) | All report the same last order. A retry of a refused or pending selection costs one write. |
+
+## Forged cash
+
+A forgery that names a permitted issuer was summed as USD, with flags on its row. Options were a further field in the total, which a program can overlook, or a kind of its own. Holdings, exposure and `show` use `unverified:USD`.
+Events and outcomes do not, because a consumer of the feed would book an honest `fast` payment under that kind for good.
 
 ## Cost
 
@@ -56,6 +96,26 @@ Instructions per transfer of `BenchmarkWorkload/standard`, from Cachegrind, as t
 | Before | 92,974 | 192,574 |
 | With kinds, none registered | 93,071 (+0.1%) | 190,260 |
 | Three registered | 93,136 (+0.2%) | 186,125 |
+
+A second measurement, with `GOGC=off` and one thread, also has the last commit before locks and freezes. The commits between it and cash include speed work; [terms alone](terms.md#cost) cost 0.3%.
+
+| | Own packages | Whole process |
+|---|---|---|
+| Before terms, `82f30001` | 96,077 | 191,583 |
+| Before cash, `c2ea3af0` | 92,997 | 185,170 |
+| With cash and statements, `c087c29f` | 93,112 (-3.1%, +0.1%) | 185,584 (-3.1%, +0.2%) |
+
+Transfers per second of `bench generate --ledgers 4 --receipts 400000 --rate 40000 --seconds 6`, with 16 replicas and the generator on 8 cores. The variants alternated, and no operation failed.
+
+| Trace | Runs | Ratio to the standard workload |
+|---|---|---|
+| Standard | 21,497; 22,395; 27,998 | |
+| `--locked --hot-percent 100`, without the timed locks and a lot's later sales | 22,831; 24,682; 26,130 | 1.06; 1.10; 0.93 |
+| The same without any lock | 23,907; 28,909; 29,013 | 1.11; 1.29; 1.04 |
+| `--locked`, which has a new lock after each sale | 11,334; 13,713; 13,298 | 0.53; 0.61; 0.47 |
+
+The two middle traces have 178,000 sales and as many reads and merges as the standard one. They offer only 30,000 per second on average, which may have limited the third.
+So sales of locked lots meet the target of two thirds, and a sale together with a lock order of its own does not.
 
 ## Checks
 
@@ -68,3 +128,4 @@ and every issuer declines. The defect concerned any two kinds, but no workload h
 Signers who declare a false backing by other means can still have an issuer register its own true share, as before.
 
 Of 64 variants of a deposit file and 67 of a trade file, none changed an amount silently. They showed that a misspelled `pay_kind` was reported as a missing unit, which now names the kind.
+Of 20 further spellings of an amount, an import refused those with the currency code, which it now accepts. `$`, exponents and full-width digits are refused with the cell and the cause.
