@@ -43,6 +43,9 @@ hashing went through the standard library. Each row is one change by itself, in 
 Sorting gains nothing on 16 messages or fewer, and costs them 2-27 ns each. With AVX-512, interleaving two messages was no
 faster than hashing them singly (116 against 109 ns), because it pads in memory, so only other processors use it.
 
+A later profile on those processors had a fifth of a pair's time in clearing its 1 KiB of buffers. They are now reused, and only the padding is cleared. With both binaries on one Zen 5 core, three times,
+batches of 64-byte messages took 6 to 8% less time, and those of 200 bytes 4 to 5%. Single hashes, whose code is the same, took 2 to 5% more, so that is about the method's error.
+
 ## Decoding
 
 We expected the codec's calls to be a large part of parsing. They were not: the profile is flat. Median ns per value, with the

@@ -59,12 +59,17 @@ func hashLanes512(words *[16][Sum512Lanes]uint64)
 func countBlocks(size int) int { return (size + 9 + sha256.BlockSize - 1) / sha256.BlockSize }
 
 // setMessage writes data and the padding after prefixSize (0 or 1) bytes of value prefix.
-// m must be zero.
+// The zeros of the padding must be there already.
 func (m *paddedMessage) setMessage(data []byte, prefix byte, prefixSize int) {
 	m[0] = prefix
 	size := prefixSize + copy(m[prefixSize:], data)
 	m[size] = 0x80
 	binary.BigEndian.PutUint64(m[countBlocks(size)*sha256.BlockSize-8:], uint64(8*size))
+}
+
+// clearPadding writes the zeros of any message of blockCount blocks. They are within one block before its length.
+func (m *paddedMessage) clearPadding(blockCount int) {
+	*(*[sha256.BlockSize]byte)(m[max((blockCount-1)*sha256.BlockSize-8, 0):]) = [sha256.BlockSize]byte{}
 }
 
 func sum256(data []byte, prefix byte, prefixSize int) (digest [32]byte) {
@@ -86,6 +91,8 @@ type messageBatch struct {
 	digests  [][32]byte
 	messages [][]byte
 	prefix   byte
+	// pair is reused, because clearing it for each pair takes up to a fifth of the time. It is nil with AVX-512.
+	pair *[2]paddedMessage
 	// blockCounts saturate above maxAssemblyBlocks.
 	blockCounts [maxSortedMessages]uint8
 }
@@ -95,8 +102,12 @@ func sum256Batch(digests [][32]byte, prefix byte, messages [][]byte) {
 		sum256Serially(digests, prefix, messages)
 		return
 	}
+	var pair *[2]paddedMessage
+	if !hasAVX512 {
+		pair = new([2]paddedMessage)
+	}
 	for start := 0; start < len(messages); start += maxSortedMessages {
-		batch := messageBatch{digests: digests[start:], messages: messages[start:min(start+maxSortedMessages, len(messages))], prefix: prefix}
+		batch := messageBatch{digests: digests[start:], messages: messages[start:min(start+maxSortedMessages, len(messages))], prefix: prefix, pair: pair}
 		var storage [maxSortedMessages]uint8
 		for indexes := batch.sortMessages(&storage); len(indexes) > 0; {
 			indexes = indexes[batch.hashNextMessages(indexes):]
@@ -167,11 +178,12 @@ func (b *messageBatch) hashGroup(indexes []uint8, blockCount int) {
 }
 
 func (b *messageBatch) hashPair(first, second uint8, blockCount int) {
-	var messages [2]paddedMessage
 	var results [2][32]byte
-	messages[0].setMessage(b.messages[first], b.prefix, 1)
-	messages[1].setMessage(b.messages[second], b.prefix, 1)
-	hashPaddedPair256(&results, &messages, blockCount)
+	b.pair[0].clearPadding(blockCount)
+	b.pair[1].clearPadding(blockCount)
+	b.pair[0].setMessage(b.messages[first], b.prefix, 1)
+	b.pair[1].setMessage(b.messages[second], b.prefix, 1)
+	hashPaddedPair256(&results, b.pair, blockCount)
 	b.digests[first], b.digests[second] = results[0], results[1]
 }
 
