@@ -7,7 +7,7 @@ with curve25519-voi's batch verifier, the eight alone take over half of the 320 
 are often small (1-3 votes), where the batch equation gains little, and one invalid signature makes the
 library check its whole batch again.
 
-The current design is in [Signed multi-combs](#signed-multi-combs). The sections before it record the first design.
+The current design is in [Signed multi-combs](#signed-multi-combs), with [floating-point limbs](#floating-point-limbs-without-ifma) for AVX2. The sections before those record the first design.
 
 ## First design
 
@@ -146,3 +146,34 @@ and on a single signing.
 - Grouped builds did not show on 32 cores: in a 20-second run at 82,000/s, verification still took 43 µs per transfer, 8 µs of it
   for wide tables. Over half of that was in the code that first writes their memory, so we attribute it to page faults.
   Admitting a key after 128 signatures instead of 32 gained 2-8% on the shortest run above and lost 4-5% on the longest; 32 stayed.
+
+## Floating-point limbs without IFMA
+
+In a cluster's profile without IFMA, a signature took 9 µs, and two thirds of that were field multiplications. The integer version had ten limbs, 109 multiplications and about 250 vector operations.
+
+A fused multiply-add can split a product exactly. One rounds the column's sum to the next limb's weight, and a second yields the error of that rounding. Six signed `float64` limbs in radix 2^42.5 then take 179
+operations. They have ten spare bits, so the factor 19 is applied before the multiplication, and no sum in the point formulas needs a carry. The generator tracks bounds and fails if an operation could round a value that
+must be exact. The verdicts are those of the other backends, and the same differential tests check them.
+
+The variants ran at the same time on one core of a loaded Zen 5, on 500,000 distinct signatures of 10,000 keys with Zipf(1.2), in batches of 128. Each batch was followed by writes to 1 MiB of other memory.
+The figures are the mean thread CPU time of the second half, in µs per signature, on three cores. Each row includes those above it.
+
+| Variant | Verification, AVX2 | Verification, IFMA | Signing, AVX2 |
+|---|---|---|---|
+| Integer limbs | 6.32; 8.56; 6.50 | | 6.47; 8.30; 6.62 |
+| **Floating-point limbs** (chosen) | 5.43; 7.03; 5.57 | 2.64; 2.98; 2.75 | 5.60; 7.68; 5.65 |
+| No product for t before a doubling | 5.38; 6.80; 5.53 | 2.60; 3.01; 2.72 | 5.55; 7.62; 5.60 |
+| Also tables of 3 KiB for 4,096 keys, and 288 KiB for 32 keys and the base point | 5.20; 6.49; 5.37 | 2.65; 2.99; 2.77 | |
+| Instead 192 KiB for 48 keys, and 768 KiB for the base point | 5.15; 6.25; 5.18 | 2.58; 2.90; 2.71 | |
+
+So verification gains 14 to 18%, and signing 7 to 15%. An earlier and noisier series of separate runs had shown a fifth. Processors with only two floating-point ports, such as Intel's before Alder Lake,
+may gain nothing; none was measured.
+
+We had counted 30% for the larger tables. **Their cache misses cost most of what their fewer additions save.** They gain 4 to 8% with AVX2 and up to 4% with IFMA, for 22 MiB in each replica, and were rejected.
+A base point table of 6 MiB, with 16 additions instead of 26, was 7% slower with AVX2 and 18% with IFMA. Two of the variants are in `experiments/signature-backends`.
+
+Three more designs were counted and not built:
+
+- **Five floating-point limbs** need a carry before each product, and about as many operations.
+- **One level of Karatsuba** on the integer limbs saves a tenth of the operations, and needs more carries.
+- **A batch equation** for 2,000 signatures costs about as much as the tables do, because it must decode each R.
