@@ -43,6 +43,18 @@ Go maps, of which these tables are about half, by a local profile. That extrapol
 
 ## Measured
 
+The 10 minutes at 300,000/s were repeated once, on other machines with the same placement. The replicas had other changes too.
+
+| Of the two auditors | Before | After |
+|---|---|---|
+| Largest lag, s | 156; 34 | 4.4; 5.3 |
+| Lag of the latest feed, p50 and p99, s | | 0.8 and 2.4; 0.8 and 2.7 |
+| Observations checked, millions | 496; 548 | 553; 553 |
+| CPU time until the tenth minute, s | 657; 578 | 313; 310 |
+| Memory then, GiB | 4.1; 3.7 | 3.0; 3.1 |
+
+The checkpoints caused lags of 3.9 and 5.3 s. The profiles of three busy replicas show no archive read for an auditor. The CPU time extrapolates to about 0.9 cores at 500,000/s, which was not run. Nor was a whole hour.
+
 **We could not reproduce the stall on 8 cores.** The ledgers there are too small, and a machine with idle time has five times the budget. With two ledgers at 44,000 to 50,000 transfers/s, an auditor that was paused for 35 s
 was current again after 8 to 12 s, both before and after the change to the feeds, in one run each. It then took 0.85 µs per observation of the real workload, with the Go maps.
 `TestFeedCatchesUpAlthoughArchivesAreSlowerThanLedger` models archives at half the ledger's rate.
