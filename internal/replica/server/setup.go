@@ -118,14 +118,15 @@ func (c Config) buildServingOptions(ctx context.Context, genesis *proof.Manifest
 		// On a shared machine, a lack of CPU time also slows syncs.
 		return c.ArchiveDirectory == "" && disk.isCongested(time.Now()) && (!c.SharedMachine || !isShortOfCPU(sharedmachine.ShortageIdleRatio))
 	}
-	deferredLogDivisor := int64(sharedDeferredLogDivisor)
+	// The pacing of blocks keeps a fifth of a shared machine idle, even when it is saturated.
+	deferredLogDivisor, saturatedIdleRatio := int64(sharedDeferredLogDivisor), sharedmachine.BusyIdleRatio
 	if !c.SharedMachine {
-		deferredLogDivisor = dedicatedDeferredLogDivisor
+		deferredLogDivisor, saturatedIdleRatio = dedicatedDeferredLogDivisor, sharedmachine.ShortageIdleRatio
 		// A disk that cannot take the larger log becomes congested or leaves the CPUs idle, which turns compression on again.
 		options.SkipsCompression = func() bool { return isShortOfCPU(sharedmachine.BusyIdleRatio) && !disk.isCongested(time.Now()) }
 	}
 	options.GetDeferrableBytes = func() int64 {
-		isSaturated := isShortOfCPU(sharedmachine.ShortageIdleRatio) || options.IsDiskCongested()
+		isSaturated := isShortOfCPU(saturatedIdleRatio) || options.IsDiskCongested()
 		freeBytes, _, err := measureDiskSpace(c.DataDirectory)
 		if !isSaturated || err != nil || ctx.Err() != nil {
 			return 0
