@@ -126,3 +126,28 @@ func TestMergeDetectsEveryDamagedPage(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkMerge merges seven full buffers, as the first merge of a busy ledger does.
+func BenchmarkMerge(b *testing.B) {
+	const runCount, blockCount, blockKeyCount = 7, 8, 1 << 15
+	random := rand.New(rand.NewPCG(1, 1))
+	var runs []Reader
+	for index := range uint64(runCount) {
+		var buffer Buffer
+		for position := range uint64(blockCount * blockKeyCount) {
+			buffer = buffer.AppendKeys(position/blockKeyCount, []uint64{random.Uint64N(1 << 21)})
+		}
+		runs = append(runs, *buffer.NewReader(Range{FirstHeight: index * blockCount, EndHeight: (index + 1) * blockCount}))
+	}
+	for b.Loop() {
+		var inputs []*Reader
+		for _, run := range runs {
+			inputs = append(inputs, &run)
+		}
+		writer := NewWriter(Range{EndHeight: runCount * blockCount}, func([]byte) {})
+		if _, err := NewMerger(inputs).MergePostings(writer, math.MaxInt); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*runCount*blockCount*blockKeyCount), "ns/posting")
+}
