@@ -37,6 +37,8 @@ Each entry has one design decision or measurement: the problem, the options with
 - [Accounts and signers that can fail](accounts.md)
 - [Cash, selection by quantity, and delivery against payment](cash.md)
 - [Finding a receipt and its taint without asking every ledger](receipt-homes.md)
+- [Verifying old IDs during an outage](old-ids.md)
+- [A copy of the network that shares a bucket](bucket-forks.md)
 - [A flood of parked steps](parked-step-flood.md)
 
 ## Dishonest ledgers
