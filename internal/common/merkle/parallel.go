@@ -8,10 +8,14 @@ const (
 	subtreeLeafCount = 1 << subtreeHeight
 )
 
-// BuildFromData is Build for the hashes of leaves. A large tree is built through runParallel, unless that is nil.
+// BuildFromData is Build for the hashes of leaves. It hashes them in one call of runParallel, unless that is nil.
 func (t *Tree) BuildFromData(leaves [][]byte, runParallel func(count int, work func(index int))) {
-	if runParallel == nil || len(leaves) < 4*subtreeLeafCount {
+	if runParallel == nil {
 		t.Build(AppendLeafHashes(nil, leaves))
+		return
+	}
+	if len(leaves) < 4*subtreeLeafCount {
+		runParallel(1, func(int) { t.BuildFromData(leaves, nil) })
 		return
 	}
 	// levelStarts ends with the end of the level of the subtrees' roots.

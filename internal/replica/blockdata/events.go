@@ -16,7 +16,7 @@ type Events struct {
 	EncodedHeader []byte
 	// Encoded is the stored form: each event with a length prefix.
 	Encoded []byte
-	// List and tree are set by BuildTree. The list aliases encoded.
+	// List aliases Encoded. BuildTree sets it and tree.
 	List [][]byte
 	tree merkle.Tree
 }
@@ -36,17 +36,29 @@ func SplitEvents(encoded []byte) ([][]byte, error) {
 	return events, reader.Err()
 }
 
-// BuildTree splits Encoded into List and hashes the events.
-func (e *Events) BuildTree() error { return e.BuildTreeInParallel(nil) }
-
-// BuildTreeInParallel is BuildTree that hashes many events through runParallel, unless that is nil.
-func (e *Events) BuildTreeInParallel(runParallel func(count int, work func(index int))) (err error) {
-	e.List, err = SplitEvents(e.Encoded)
-	if err != nil {
-		return err
+// AppendEvent copies event to the end of Encoded, and keeps List complete.
+func (e *Events) AppendEvent(event []byte) {
+	previousCapacity := cap(e.Encoded)
+	e.Encoded = codec.AppendBytes(e.Encoded, event)
+	if cap(e.Encoded) == previousCapacity {
+		e.List = append(e.List, slices.Clip(e.Encoded[len(e.Encoded)-len(event):]))
+	} else {
+		e.List, _ = SplitEvents(e.Encoded) // Otherwise List would retain the old buffer.
 	}
+}
+
+// BuildTree splits Encoded into List and hashes the events.
+func (e *Events) BuildTree() (err error) {
+	e.List, err = SplitEvents(e.Encoded)
+	if err == nil {
+		e.HashList(nil)
+	}
+	return err
+}
+
+// HashList builds the tree of List, in one call of runParallel unless that is nil.
+func (e *Events) HashList(runParallel func(count int, work func(index int))) {
 	e.tree.BuildFromData(e.List, runParallel)
-	return nil
 }
 
 // Root returns the Merkle root of the events.

@@ -1,7 +1,7 @@
 package channel
 
 import (
-	"slices"
+	"bytes"
 
 	"github.com/tevora-clearing/tessera/internal/common/batchhash"
 	"github.com/tevora-clearing/tessera/internal/common/codec"
@@ -10,8 +10,12 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 )
 
-// hashingTaskBytes is the size of messages that is worth a thread's wake-up.
-const hashingTaskBytes = 128 << 10
+const (
+	// hashingTaskBytes is the size of messages that is worth a thread's wake-up.
+	hashingTaskBytes = 64 << 10
+	// typicalPrefixBytes covers what precedes the messages in nearly every outbox record.
+	typicalPrefixBytes = 192
+)
 
 // openBatch collects the messages of the current block to one peer.
 type openBatch struct {
@@ -19,8 +23,9 @@ type openBatch struct {
 	encoded  []byte
 	messages [][]byte
 	isUrgent bool
-	// digest is zero until the batch is hashed.
+	// digest and record, that of the outbox, are set together once the batch is complete.
 	digest proof.Hash
+	record []byte
 }
 
 // Send copies an encoded message into the channel to another ledger. An urgent
@@ -34,7 +39,7 @@ func (s *State) Send(to label.LedgerID, encoded []byte, urgent bool) {
 	}
 	batch.encoded = codec.AppendBytes(batch.encoded, encoded)
 	batch.messages = append(batch.messages, batch.encoded[len(batch.encoded)-len(encoded):])
-	batch.isUrgent, batch.digest = batch.isUrgent || urgent, proof.Hash{}
+	batch.isUrgent, batch.record = batch.isUrgent || urgent, nil
 }
 
 // ListHashingTasks returns work that FinishBlock would otherwise do batch by batch.
@@ -65,8 +70,17 @@ func (s *State) hashBatches(hasher *batchhash.Hasher, peers label.Set) {
 	}
 	digests := hasher.ComputeDigests()
 	for id := range peers.All() {
-		s.openBatches[id].digest, digests = digests[0], digests[1:]
+		s.encodeRecord(id, digests[0])
+		digests = digests[1:]
 	}
+}
+
+// encodeRecord changes only the open batch of peer to.
+func (s *State) encodeRecord(to label.LedgerID, digest proof.Hash) {
+	peer, open := &s.peers[to], &s.openBatches[to]
+	batch := outboxBatch{height: s.height, sentBytes: peer.sentBytes + uint64(len(open.encoded)), digest: digest, before: peer.sent}
+	prefix := wire.AppendBatchPrefix(batch.appendPrefix(make([]byte, 0, typicalPrefixBytes), peer.sentCount+1), s.time, len(open.messages))
+	open.digest, open.record = digest, bytes.Join([][]byte{prefix, open.encoded}, nil)
 }
 
 func (s *State) closeBatch(to label.LedgerID) {
@@ -77,8 +91,8 @@ func (s *State) closeBatch(to label.LedgerID) {
 	if peer.acknowledgedCount == peer.sentCount {
 		peer.waitingSince = s.time
 	}
-	if open.digest == (proof.Hash{}) {
-		open.digest = (&proof.Batch{Time: s.time, Messages: open.messages}).ComputeDigest(peer.sentCount)
+	if open.record == nil {
+		s.encodeRecord(to, (&proof.Batch{Time: s.time, Messages: open.messages}).ComputeDigest(peer.sentCount))
 	}
 	peer.sentCount++
 	peer.sentBytes += uint64(len(open.encoded))
@@ -86,12 +100,9 @@ func (s *State) closeBatch(to label.LedgerID) {
 		peer.urgentCount = peer.sentCount
 	}
 
-	batch := outboxBatch{height: s.height, sentBytes: peer.sentBytes, digest: open.digest, before: peer.sent}
-	s.record = wire.AppendBatchPrefix(batch.appendPrefix(s.record[:0], peer.sentCount), s.time, len(open.messages))
-	record := append(slices.Clip(s.record), open.encoded...)
 	key := makeOutboxKey(to, peer.sentCount)
-	s.outbox.Put(key[:], record)
-	s.output.batches = append(s.output.batches, sentBatch{to, record})
+	s.outbox.Put(key[:], open.record)
+	s.output.batches = append(s.output.batches, sentBatch{to, open.record})
 
 	peer.sent.addBatch(peer.sentCount, open.digest)
 	if countUpdatedLevels(peer.sentCount) > 1 {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/common/wire"
 	"github.com/tevora-clearing/tessera/internal/replica/blockdata"
 	"github.com/tevora-clearing/tessera/internal/replica/channel"
@@ -18,6 +17,9 @@ import (
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/proof"
 )
+
+// typicalEventBytes is a little below the mean size of the events of transfers.
+const typicalEventBytes = 64
 
 // Result collects the output of an executed block.
 type Result struct {
@@ -52,9 +54,7 @@ func (r *Result) SendMessage(to label.LedgerID, encoded []byte, urgent bool) {
 }
 
 // EmitEvent implements ledger.Output.
-func (r *Result) EmitEvent(encoded []byte) {
-	r.Events.Encoded = codec.AppendBytes(r.Events.Encoded, encoded)
-}
+func (r *Result) EmitEvent(encoded []byte) { r.Events.AppendEvent(encoded) }
 
 // AddIndexKey implements ledger.Output.
 func (r *Result) AddIndexKey(key uint64) { r.indexKeys = append(r.indexKeys, key) }
@@ -88,7 +88,8 @@ func (e *Engine) ExecuteBlock(block *consensus.Block, inputs *Inputs) proof.Head
 	if parent.Header.Height > 0 {
 		header.Parent = parent.Header.Hash()
 	}
-	events := &blockdata.Events{Encoded: make([]byte, 0, len(block.Payload)*max(e.eventBytesPercent, 50)/100)}
+	eventBytes := len(block.Payload) * max(e.eventBytesPercent, 50) / 100
+	events := &blockdata.Events{Encoded: make([]byte, 0, eventBytes), List: make([][]byte, 0, eventBytes/typicalEventBytes)}
 	e.executed = &Result{
 		Inputs: inputs, Events: events, channels: e.channels, indexKeys: make([]uint64, 0, len(block.Payload)/64),
 	}
@@ -110,12 +111,11 @@ func (e *Engine) ExecuteBlock(block *consensus.Block, inputs *Inputs) proof.Head
 		}
 	})
 	e.channels.DropOutboxes(e.ledger.RetiredLedgers())
-	var err error
-	e.runBlockTasks(block.Payload, append([]func(){func() { err = events.BuildTreeInParallel(e.loop.RunParallel) }}, e.channels.ListHashingTasks()...)...)
-	e.loop.Halt(err)
+	e.hashOutputs(block.Payload, events)
 	header.EventsRoot, header.ChannelsRoot = events.Root(), e.channels.FinishBlock()
 	e.eventBytesPercent = min(110*len(events.Encoded)/max(len(block.Payload), 1), 100)
 	e.addLogBytes(blockOverheadBytes + len(block.Payload) + len(events.Encoded))
+	var err error
 	header.WritesDigest, err = e.tables.WriteDigest()
 	e.loop.Halt(err)
 	if contents != nil {
@@ -123,6 +123,25 @@ func (e *Engine) ExecuteBlock(block *consensus.Block, inputs *Inputs) proof.Head
 	}
 	e.finishBlock(&header, rulesVersion)
 	return header
+}
+
+// hashOutputs hashes the events and the sent batches. Those of a large block share one round of tasks.
+func (e *Engine) hashOutputs(payload []byte, events *blockdata.Events) {
+	batchTasks := e.channels.ListHashingTasks()
+	if len(payload) < parallelPayloadBytes {
+		events.HashList(nil)
+		e.runBlockTasks(payload, batchTasks...)
+		return
+	}
+	events.HashList(func(subtreeCount int, hashSubtree func(index int)) {
+		e.loop.RunParallelFirst(len(batchTasks)+subtreeCount, func(index int) {
+			if index < len(batchTasks) {
+				batchTasks[index]()
+			} else {
+				hashSubtree(index - len(batchTasks))
+			}
+		})
+	})
 }
 
 func (e *Engine) applyInputs(block *consensus.Block, inputs *Inputs, rulesVersion uint8) {

@@ -15,6 +15,8 @@ const prefetchWindow = 16
 type inputList struct {
 	messages []blockMessage
 	requests []PreparedRequest
+	// routes has the route of each input, if the block uses partitions.
+	routes []route
 }
 
 func hasInputBytes(requests []PreparedRequest, batches []PreparedBatch, minBytes int) bool {
@@ -44,21 +46,21 @@ func (i *inputList) listInputs(batches []PreparedBatch, requests []PreparedReque
 
 func (i *inputList) clearInputs() {
 	clear(i.messages)
-	i.messages, i.requests = i.messages[:0], nil
+	i.messages, i.requests, i.routes = i.messages[:0], nil, i.routes[:0]
 }
 
 func (i *inputList) getFirstRequestIndex() int32 { return int32(len(i.messages)) }
 
 func (i *inputList) countInputs() int32 { return int32(len(i.messages) + len(i.requests)) }
 
-func (i *inputList) getRoute(index int32) route {
-	if first := i.getFirstRequestIndex(); index >= first {
-		return selectRequestRoute(&i.requests[index-first])
+// listRoutes follows listInputs with the same batches.
+func (i *inputList) listRoutes(batches []PreparedBatch) {
+	for index := range batches {
+		i.routes = append(append(i.routes, routeSerial), batches[index].getRoutes()...)
 	}
-	if input := &i.messages[index]; input.index != batchStart {
-		return input.batch.getRoutes()[input.index]
+	for index := range i.requests {
+		i.routes = append(i.routes, selectRequestRoute(&i.requests[index]))
 	}
-	return routeSerial
 }
 
 // getOrderID takes an input whose route is a partition.

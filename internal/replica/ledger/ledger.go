@@ -108,13 +108,9 @@ func New(config Config, store *table.Store, verifier signing.Verifier) *Ledger {
 // modified, so they can be executed again after a rollback.
 func (l *Ledger) ExecuteBlock(inputs BlockContext, requests []PreparedRequest, batches []PreparedBatch, output Output) {
 	l.context.BeginBlock(inputs, output)
-	l.usesPartitions = !inputs.IsSerial && hasInputBytes(requests, batches, l.config.MinParallelBytes)
 	l.maybeRaiseRulesVersion(inputs.RulesVersion)
 	l.maybeApplyOwnRetirement(requests)
-	messageCount := l.inputs.listInputs(batches, requests)
-	l.deferredRequests = l.deferredRequests[:0]
-	l.applyInputs()
-	l.inputs.clearInputs()
+	messageCount := l.applyInputs(batches, requests)
 	l.fireTimers(messageCount + len(requests))
 	l.resolveRetirements()
 	l.issuer.FlushReservation()

@@ -68,12 +68,12 @@ func (l *outputList) truncate(mark listMark) {
 	l.entries, l.data = l.entries[:mark.entryCount], l.data[:mark.byteCount]
 }
 
-// visitInInputOrder visits the entries of lists, which are by partition, in the order of the inputs in routed.
+// visitInInputOrder visits the entries of lists, which are by partition, in the order of inputs.
 // The archive compresses that order best. It is valid because no step has read what another partition has written.
-func visitInInputOrder(routed []routedInput, lists *[PartitionCount]outputList, visit func(entry *outputEntry, encoded []byte)) {
-	for _, input := range routed {
-		list := &lists[input.partitionIndex]
-		for len(list.entries) > 0 && list.entries[0].inputIndex == input.inputIndex {
+func visitInInputOrder(inputs segment, lists *[routeCount]outputList, visit func(entry *outputEntry, encoded []byte)) {
+	for offset, selected := range inputs.routes {
+		list := &lists[selected]
+		for len(list.entries) > 0 && list.entries[0].inputIndex == inputs.start+int32(offset) {
 			entry := &list.entries[0]
 			table.PrefetchAhead(list.entries, 1)
 			table.PrefetchAhead(list.data, int(entry.size))
@@ -83,17 +83,17 @@ func visitInInputOrder(routed []routedInput, lists *[PartitionCount]outputList, 
 	}
 }
 
-// listOutputTasks returns the tasks that pass on the outputs of active, which have executed inputCount inputs.
-func (l *Ledger) listOutputTasks(active []*partition, inputCount int) []table.Task {
-	var events, messages [PartitionCount]outputList
+// listOutputTasks returns the tasks that pass on the outputs of active.
+func (l *Ledger) listOutputTasks(inputs segment, active []*partition) []table.Task {
+	var events, messages [routeCount]outputList
 	for _, p := range active {
 		events[p.index], messages[p.index] = p.output.events, p.output.messages
 	}
-	output, cost := l.context.Output, inputCount/outputsPerWrite
+	output, cost := l.context.Output, len(inputs.routes)/outputsPerWrite
 	return []table.Task{{Cost: cost, Run: func() {
-		visitInInputOrder(l.routed, &messages, func(entry *outputEntry, encoded []byte) { output.SendMessage(entry.receiver, encoded, entry.isUrgent) })
+		visitInInputOrder(inputs, &messages, func(entry *outputEntry, encoded []byte) { output.SendMessage(entry.receiver, encoded, entry.isUrgent) })
 	}}, {Cost: cost, Run: func() {
-		visitInInputOrder(l.routed, &events, func(_ *outputEntry, encoded []byte) { output.EmitEvent(encoded) })
+		visitInInputOrder(inputs, &events, func(_ *outputEntry, encoded []byte) { output.EmitEvent(encoded) })
 		for _, p := range active {
 			for _, key := range p.output.indexKeys {
 				output.AddIndexKey(key)

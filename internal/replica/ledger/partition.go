@@ -16,6 +16,8 @@ type partition struct {
 	index  int
 	view   *table.Partition
 	output outputBuffer
+	// indexes are those of the inputs of the current run.
+	indexes []int32
 	// steps has the inputs that have applied, unless the partition owns a key range.
 	steps []appliedStep
 	// discarded has the indexes of the inputs that the serial phase gets back.
@@ -50,10 +52,10 @@ func (p *partition) beginRun(parent *block.Context, budgets block.Budgets) {
 	clear(p.discardedOrders)
 }
 
-func (p *partition) tryInputs(inputs *inputList, indexes []int32) {
+func (p *partition) tryInputs(inputs *inputList) {
 	// Once a step has exceeded the budget of its phase, no later one of that phase is tried.
 	var isExhausted [block.InputPhaseCount]bool
-	inputs.visitInputs(p.Ledger, indexes, func(phase block.Phase, index int32) {
+	inputs.visitInputs(p.Ledger, p.indexes, func(phase block.Phase, index int32) {
 		orderID := inputs.getOrderID(index)
 		if _, isDiscarded := p.discardedOrders[*orderID]; isDiscarded || isExhausted[phase] || !p.tryInput(inputs, index, &isExhausted[phase]) {
 			p.discarded, p.discardedOrders[*orderID] = append(p.discarded, index), struct{}{}

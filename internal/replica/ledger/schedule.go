@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/block"
@@ -33,115 +35,130 @@ const (
 )
 
 // route is the index of the partition that executes an input, or one of these.
-type route uint8
+type route = byte
 
 const (
 	routeSerial route = PartitionCount + iota
 	// routeBarrier is routeSerial for an input that no other may overtake.
 	routeBarrier
+	routeCount
 )
+
+// segment is a range of a block's inputs in which only the last can be a barrier.
+type segment struct {
+	start  int32
+	routes []route
+}
+
+// appendIndexes appends those of the inputs that have the route selected.
+func (s segment) appendIndexes(indexes []int32, selected route) []int32 {
+	for offset := 0; ; offset++ {
+		distance := bytes.IndexByte(s.routes[offset:], selected)
+		if distance < 0 {
+			return indexes
+		}
+		offset += distance
+		indexes = append(indexes, s.start+int32(offset))
+	}
+}
 
 // scheduler is the part of a Ledger that divides inputs among its partitions.
 type scheduler struct {
 	// partitions are created at their first use.
 	partitions [PartitionCount]*partition
-	// usesPartitions means that the current block is large enough.
-	usesPartitions bool
-	// routes and serialIndexes hold the inputs since the last barrier.
-	routes        [PartitionCount][]int32
+	// serialIndexes is the buffer for the inputs of a serial phase.
 	serialIndexes []int32
-	// routed has the inputs of all routes, in the order of the block.
-	routed []routedInput
 	// ParallelInputCount and DiscardedInputCount count, since the start, the inputs that partitions have executed and discarded.
 	ParallelInputCount, DiscardedInputCount uint64
 }
-
-type routedInput struct{ inputIndex, partitionIndex int32 }
 
 func selectPartition(orderID *receipt.OrderID) route {
 	if orderID.HasRoutingKey() {
 		return route(table.SelectKeyRange(orderID[receipt.RoutingKeyOffset]))
 	}
-	return table.KeyRangeCount + route(orderID[len(orderID)-1]%largeOrderPartitionCount)
-}
-
-// weighRoute returns the weight of the inputs of one partition, by phase.
-func (l *Ledger) weighRoute(index int) (weights block.Budgets) {
-	for phase, indexes := range l.inputs.splitByPhase(l.routes[index]) {
-		weights[phase] = len(indexes)
-		if index >= table.KeyRangeCount {
-			weights[phase] *= largeOrderWeight
-		}
-	}
-	return weights
+	return table.KeyRangeCount + orderID[len(orderID)-1]%largeOrderPartitionCount
 }
 
 // applyInputs applies the messages and requests of a block.
-func (l *Ledger) applyInputs() {
-	for index := range l.inputs.countInputs() {
-		selected := routeSerial
-		if l.usesPartitions {
-			selected = l.inputs.getRoute(index)
-		}
-		if selected < routeSerial {
-			l.routes[selected], l.routed = append(l.routes[selected], index), append(l.routed, routedInput{index, int32(selected)})
-		} else {
-			l.serialIndexes = append(l.serialIndexes, index)
-		}
-		if selected == routeBarrier {
-			l.applyRoutedInputs()
-		}
+func (l *Ledger) applyInputs(batches []PreparedBatch, requests []PreparedRequest) (messageCount int) {
+	l.deferredRequests = l.deferredRequests[:0]
+	messageCount = l.inputs.listInputs(batches, requests)
+	defer l.inputs.clearInputs()
+	if l.context.Block.IsSerial || !hasInputBytes(requests, batches, l.config.MinParallelBytes) {
+		l.applySerially(appendRange(l.serialIndexes[:0], 0, l.inputs.countInputs()))
+		return messageCount
 	}
-	l.applyRoutedInputs()
+	l.inputs.listRoutes(batches)
+	for start, routes := int32(0), l.inputs.routes; len(routes) > 0; {
+		count := cmp.Or(bytes.IndexByte(routes, routeBarrier)+1, len(routes))
+		l.applySegment(segment{start, routes[:count]})
+		start, routes = start+int32(count), routes[count:]
+	}
+	return messageCount
 }
 
-// applyRoutedInputs empties l.routes and l.serialIndexes.
-func (l *Ledger) applyRoutedInputs() {
-	if len(l.routed) > 0 {
-		l.maybeRunPartitions()
-		for index, indexes := range &l.routes {
-			l.serialIndexes, l.routes[index] = append(l.serialIndexes, indexes...), indexes[:0]
-		}
-		slices.Sort(l.serialIndexes)
+func appendRange(indexes []int32, start, count int32) []int32 {
+	for offset := range count {
+		indexes = append(indexes, start+offset)
 	}
-	l.inputs.visitInputs(l, l.serialIndexes, func(_ block.Phase, index int32) { l.inputs.applyInput(l, index) })
-	l.serialIndexes, l.routed = l.serialIndexes[:0], l.routed[:0]
+	return indexes
 }
 
-// maybeRunPartitions leaves the discarded inputs in l.routes, or all if they are few.
-func (l *Ledger) maybeRunPartitions() {
-	var totalWeights block.Budgets
-	for index := range l.routes {
-		for phase, weight := range l.weighRoute(index) {
-			totalWeights[phase] += weight
-		}
+func (l *Ledger) applySerially(indexes []int32) {
+	l.serialIndexes = indexes
+	l.inputs.visitInputs(l, indexes, func(_ block.Phase, index int32) { l.inputs.applyInput(l, index) })
+}
+
+// segmentWeights holds the weight of the inputs of each route, by phase.
+type segmentWeights struct {
+	byRoute [routeCount]block.Budgets
+	// total is the sum over the partitions.
+	total block.Budgets
+}
+
+func (w *segmentWeights) addInputs(phase block.Phase, routes []route) {
+	for _, selected := range routes {
+		w.byRoute[selected][phase]++
 	}
-	if totalWeights[block.MessagePhase]+totalWeights[block.RequestPhase] <= l.config.MinParallelBytes/bytesPerWeight {
+	for index := range PartitionCount {
+		if index >= table.KeyRangeCount {
+			w.byRoute[index][phase] *= largeOrderWeight
+		}
+		w.total[phase] += w.byRoute[index][phase]
+	}
+}
+
+// shareBudgets returns the part of remaining that the partition at index may use.
+func (w *segmentWeights) shareBudgets(index int, remaining block.Budgets) (shares block.Budgets) {
+	for phase := range block.InputPhaseCount {
+		shares[phase] = remaining[phase] * partitionBudgetPercent / 100 * w.byRoute[index][phase] / max(w.total[phase], 1)
+	}
+	return shares
+}
+
+func (l *Ledger) applySegment(inputs segment) {
+	var weights segmentWeights
+	messageCount := min(max(int(l.inputs.getFirstRequestIndex()-inputs.start), 0), len(inputs.routes))
+	weights.addInputs(block.MessagePhase, inputs.routes[:messageCount])
+	weights.addInputs(block.RequestPhase, inputs.routes[messageCount:])
+	if weights.total[block.MessagePhase]+weights.total[block.RequestPhase] <= l.config.MinParallelBytes/bytesPerWeight {
+		l.applySerially(appendRange(l.serialIndexes[:0], inputs.start, int32(len(inputs.routes))))
 		return
 	}
-	active := l.listActivePartitions()
-	l.issuer.FlushReservation()
-	var validator table.Validator
-	l.config.RunParallel(len(active), func(position int) {
-		// Those of large orders start first, so that each other one validates their reads while its writes are in the cache.
-		p := active[len(active)-1-position]
-		budgets, weights := l.context.GetRemainingBudgets(), l.weighRoute(p.index)
-		for phase := range budgets {
-			budgets[phase] = budgets[phase] * partitionBudgetPercent / 100 * weights[phase] / max(totalWeights[phase], 1)
-		}
-		p.beginRun(l.context, budgets)
-		p.tryInputs(&l.inputs, l.routes[p.index])
-		validator.AddPartition(p.view)
-	})
+	active := l.runPartitions(inputs, &weights)
+	l.mergePartitions(inputs, active)
+	indexes := inputs.appendIndexes(inputs.appendIndexes(l.serialIndexes[:0], routeSerial), routeBarrier)
 	for _, p := range active {
-		p.discardStaleSteps()
+		indexes = append(indexes, p.discarded...)
 	}
-	l.mergePartitions(active)
+	slices.Sort(indexes)
+	l.applySerially(indexes)
 }
 
-func (l *Ledger) listActivePartitions() (active []*partition) {
-	for index, indexes := range &l.routes {
-		if len(indexes) == 0 {
+// runPartitions returns the partitions that have inputs, each consistent with the writes of those before it.
+func (l *Ledger) runPartitions(inputs segment, weights *segmentWeights) (active []*partition) {
+	for index := range l.partitions {
+		if weights.byRoute[index] == (block.Budgets{}) {
 			continue
 		}
 		if l.partitions[index] == nil {
@@ -149,18 +166,31 @@ func (l *Ledger) listActivePartitions() (active []*partition) {
 		}
 		active = append(active, l.partitions[index])
 	}
+	l.issuer.FlushReservation()
+	var validator table.Validator
+	l.config.RunParallel(len(active), func(position int) {
+		// Those of large orders start first, so that each other one validates their reads while its writes are in the cache.
+		p := active[len(active)-1-position]
+		p.beginRun(l.context, weights.shareBudgets(p.index, l.context.GetRemainingBudgets()))
+		p.indexes = inputs.appendIndexes(p.indexes[:0], route(p.index))
+		p.tryInputs(&l.inputs)
+		validator.AddPartition(p.view)
+	})
+	for _, p := range active {
+		p.discardStaleSteps()
+	}
 	return active
 }
 
-func (l *Ledger) mergePartitions(active []*partition) {
+func (l *Ledger) mergePartitions(inputs segment, active []*partition) {
 	contexts, issuers, executedCount := make([]*block.Context, len(active)), make([]*issuer.Rules, len(active)), 0
 	for position, p := range active {
-		executedCount += len(l.routes[p.index]) - len(p.discarded)
+		executedCount += len(p.indexes) - len(p.discarded)
 		l.DiscardedInputCount += uint64(len(p.discarded))
-		contexts[position], issuers[position], l.routes[p.index] = p.context, p.issuer, append(l.routes[p.index][:0], p.discarded...)
+		contexts[position], issuers[position] = p.context, p.issuer
 	}
 	l.ParallelInputCount += uint64(executedCount)
-	l.context.MergePartitions(contexts, append(l.listOutputTasks(active, executedCount), l.issuer.NewExportsTask(issuers)), l.config.RunParallel)
+	l.context.MergePartitions(contexts, append(l.listOutputTasks(inputs, active), l.issuer.NewExportsTask(issuers)), l.config.RunParallel)
 }
 
 func runSerially(count int, work func(index int)) {

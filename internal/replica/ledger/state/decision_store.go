@@ -18,6 +18,8 @@ const (
 	decisionGroupInterval = receipt.Timestamp(time.Second / time.Microsecond)
 	// MaxGroupDecisions bounds the time to index or delete a group, at a few milliseconds.
 	MaxGroupDecisions = 1 << 18
+	// batchPrefetchCount is the number of batches that the deletion of a group loads together.
+	batchPrefetchCount = 16
 	// groupedDecisionMemoryBytes includes the index.
 	groupedDecisionMemoryBytes = 64
 )
@@ -222,6 +224,9 @@ func (s *DecisionStore) flushGroups() {
 func (s *DecisionStore) DeleteGroup(end receipt.Timestamp, visit func(id receipt.OrderID, decided Decision, source label.LedgerID)) {
 	s.refreshGroups()
 	for index, batch := range s.iterateBatches(end) {
+		if index%batchPrefetchCount == 1 {
+			s.prefetchBatches(end, index+1)
+		}
 		for entry := range batch.iterateEntries {
 			visit(entry.makeID(end), batch.makeDecision(entry), entry.getSource())
 			s.groupedCount--
@@ -251,6 +256,14 @@ func (s *DecisionStore) iterateBatches(end receipt.Timestamp) iter.Seq2[int, *de
 			}
 		}
 	}
+}
+
+func (s *DecisionStore) prefetchBatches(end receipt.Timestamp, firstIndex int) {
+	for index := range batchPrefetchCount {
+		key := makeBatchKey(end, firstIndex+index)
+		s.batches.Prefetch(key[:])
+	}
+	s.store.FinishPrefetches()
 }
 
 func (s *DecisionStore) refreshGroups() {
