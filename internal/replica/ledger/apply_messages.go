@@ -4,19 +4,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/block"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
-	"github.com/tevora-clearing/tessera/receipt"
 )
-
-// batchStart is the index of the blockMessage that precedes the messages of a batch.
-const batchStart = -1
-
-// blockMessage locates a message in a block's batches.
-type blockMessage struct {
-	batch *PreparedBatch
-	index int
-	// channelClock is the highest send time of the block's batches from its sender so far.
-	channelClock receipt.Timestamp
-}
 
 // selectMessageRoute takes the summary of a message that has its order ID.
 func selectMessageRoute(summary *messageSummary) route {
@@ -34,14 +22,14 @@ func selectMessageRoute(summary *messageSummary) route {
 	}
 }
 
-func (l *Ledger) applyBlockMessage(input *blockMessage) {
+func (l *Ledger) applyBatchInput(input *blockInput) {
 	batch := input.batch
 	if l.context.Retired.Contains(batch.Sender) {
 		return
 	}
-	l.context.AdvanceChannelClock(batch.Sender, input.channelClock)
-	if input.index != batchStart {
-		l.applyMessage(batch, input.index)
+	l.context.AdvanceChannelClock(batch.Sender, batch.channelClock)
+	if input.summary != nil {
+		l.applyMessage(batch.PreparedBatch, input.getMessageIndex())
 		l.drainLocalWork()
 		return
 	}

@@ -11,13 +11,49 @@ import (
 // prefetchWindow is the number of inputs whose records are prefetched together. Those of more would not fit in the first-level cache and TLB.
 const prefetchWindow = 16
 
-// inputList numbers the messages of a block, and then its requests. Its methods are safe for concurrent use with different ledgers.
+// inputList numbers the inputs of a block: the start and the messages of each batch, and then the
+// requests. Its methods are safe for concurrent use with different ledgers.
 type inputList struct {
-	messages []blockMessage
-	requests []PreparedRequest
+	batches           []blockBatch
+	requests          []PreparedRequest
+	firstRequestIndex int32
 	// routes has the route of each input, if the block uses partitions.
 	routes []route
 }
+
+type blockBatch struct {
+	*PreparedBatch
+	// The batch's messages are the inputs from firstIndex up to endIndex.
+	firstIndex, endIndex int32
+	// channelClock is the highest send time of the block's batches from its sender so far.
+	channelClock receipt.Timestamp
+}
+
+// blockInput is a request if it has one, a message if it has a summary, and otherwise the start of batch.
+type blockInput struct {
+	index   int32
+	request *PreparedRequest
+	batch   *blockBatch
+	summary *messageSummary
+}
+
+// getOrderID takes an input whose route is a partition.
+func (i *blockInput) getOrderID() *receipt.OrderID {
+	if i.request != nil {
+		return &i.request.ID
+	}
+	return &i.summary.orderID
+}
+
+func (i *blockInput) getPhase() block.Phase {
+	if i.request != nil {
+		return block.RequestPhase
+	}
+	return block.MessagePhase
+}
+
+// getMessageIndex returns the position of a message in its batch.
+func (i *blockInput) getMessageIndex() int { return int(i.index - i.batch.firstIndex) }
 
 func hasInputBytes(requests []PreparedRequest, batches []PreparedBatch, minBytes int) bool {
 	for index := 0; minBytes > 0 && index < len(batches); index++ {
@@ -32,73 +68,68 @@ func hasInputBytes(requests []PreparedRequest, batches []PreparedBatch, minBytes
 // listInputs fills an empty list.
 func (i *inputList) listInputs(batches []PreparedBatch, requests []PreparedRequest) (messageCount int) {
 	var clocks [label.MaxLedgers]receipt.Timestamp
-	for batchIndex := range batches {
-		batch := &batches[batchIndex]
-		clocks[batch.Sender] = max(clocks[batch.Sender], batch.SendTime)
-		for index := batchStart; index < len(batch.Encoded); index++ {
-			i.messages = append(i.messages, blockMessage{batch, index, clocks[batch.Sender]})
-		}
-		messageCount += len(batch.Encoded)
+	var endIndex int32
+	for index := range batches {
+		batch, firstIndex := &batches[index], endIndex+1
+		clocks[batch.Sender], endIndex = max(clocks[batch.Sender], batch.SendTime), firstIndex+int32(len(batch.Encoded))
+		i.batches = append(i.batches, blockBatch{batch, firstIndex, endIndex, clocks[batch.Sender]})
 	}
-	i.requests = requests
-	return messageCount
+	i.requests, i.firstRequestIndex = requests, endIndex
+	return int(endIndex) - len(batches)
 }
 
 func (i *inputList) clearInputs() {
-	clear(i.messages)
-	i.messages, i.requests, i.routes = i.messages[:0], nil, i.routes[:0]
+	clear(i.batches)
+	i.batches, i.requests, i.routes = i.batches[:0], nil, i.routes[:0]
 }
 
-func (i *inputList) getFirstRequestIndex() int32 { return int32(len(i.messages)) }
+func (i *inputList) countInputs() int32 { return i.firstRequestIndex + int32(len(i.requests)) }
 
-func (i *inputList) countInputs() int32 { return int32(len(i.messages) + len(i.requests)) }
-
-// listRoutes follows listInputs with the same batches.
-func (i *inputList) listRoutes(batches []PreparedBatch) {
-	for index := range batches {
-		i.routes = append(append(i.routes, routeSerial), batches[index].getRoutes()...)
+func (i *inputList) listRoutes() {
+	for _, batch := range i.batches {
+		i.routes = append(append(i.routes, routeSerial), batch.getRoutes()...)
 	}
 	for index := range i.requests {
 		i.routes = append(i.routes, selectRequestRoute(&i.requests[index]))
 	}
 }
 
-// getOrderID takes an input whose route is a partition.
-func (i *inputList) getOrderID(index int32) *receipt.OrderID {
-	if first := i.getFirstRequestIndex(); index >= first {
-		return &i.requests[index-first].ID
-	}
-	return &i.messages[index].batch.getSummary(i.messages[index].index).orderID
-}
-
-// splitByPhase takes ascending indexes.
-func (i *inputList) splitByPhase(indexes []int32) [block.InputPhaseCount][]int32 {
-	messageCount, _ := slices.BinarySearch(indexes, i.getFirstRequestIndex())
-	return [...][]int32{block.MessagePhase: indexes[:messageCount], block.RequestPhase: indexes[messageCount:]}
-}
-
 // visitInputs calls visit for each of the ascending indexes, after it has prepared l for that input.
-func (i *inputList) visitInputs(l *Ledger, indexes []int32, visit func(phase block.Phase, index int32)) {
-	for number, phaseIndexes := range i.splitByPhase(indexes) {
-		phase := block.Phase(number)
-		l.context.SelectPhase(phase)
-		for window := range slices.Chunk(phaseIndexes, prefetchWindow) {
-			if phase == block.MessagePhase {
-				l.prefetchMessages(i.messages, window)
-			} else {
-				l.prefetchRequests(i.requests, window, i.getFirstRequestIndex())
+func (i *inputList) visitInputs(l *Ledger, indexes []int32, visit func(*blockInput)) {
+	if len(indexes) == 0 {
+		return
+	}
+	batchIndex, _ := slices.BinarySearchFunc(i.batches, indexes[0], func(batch blockBatch, index int32) int { return int(batch.endIndex - 1 - index) })
+	for windowIndexes := range slices.Chunk(indexes, prefetchWindow) {
+		window := l.window[:len(windowIndexes)]
+		for position, index := range windowIndexes {
+			input := &window[position]
+			*input = blockInput{index: index}
+			if index >= i.firstRequestIndex {
+				input.request = &i.requests[index-i.firstRequestIndex]
+				continue
 			}
-			for _, index := range window {
-				visit(phase, index)
+			for i.batches[batchIndex].endIndex <= index {
+				batchIndex++
+			}
+			input.batch = &i.batches[batchIndex]
+			if index >= input.batch.firstIndex {
+				input.summary = input.batch.getSummary(input.getMessageIndex())
 			}
 		}
+		l.prefetchInputs(window)
+		for position := range window {
+			l.context.SelectPhase(window[position].getPhase())
+			visit(&window[position])
+		}
 	}
+	clear(l.window[:])
 }
 
-func (i *inputList) applyInput(l *Ledger, index int32) {
-	if first := i.getFirstRequestIndex(); index >= first {
-		l.applyOrDeferRequest(&i.requests[index-first], index-first)
+func (i *inputList) applyInput(l *Ledger, input *blockInput) {
+	if input.request != nil {
+		l.applyOrDeferRequest(input.request, input.index-i.firstRequestIndex)
 	} else {
-		l.applyBlockMessage(&i.messages[index])
+		l.applyBatchInput(input)
 	}
 }

@@ -73,6 +73,8 @@ type Ledger struct {
 	scheduler
 
 	inputs inputList
+	// window holds the inputs whose records have been prefetched.
+	window [prefetchWindow]blockInput
 	// deferredRequests has the ascending indexes of the requests that the last block has left for a later one.
 	deferredRequests []int32
 	// issuerQuotaBytes is the state of ListOversizedIssuers, in which 0 is unknown. It is not replicated.

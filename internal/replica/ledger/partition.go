@@ -55,16 +55,16 @@ func (p *partition) beginRun(parent *block.Context, budgets block.Budgets) {
 func (p *partition) tryInputs(inputs *inputList) {
 	// Once a step has exceeded the budget of its phase, no later one of that phase is tried.
 	var isExhausted [block.InputPhaseCount]bool
-	inputs.visitInputs(p.Ledger, p.indexes, func(phase block.Phase, index int32) {
-		orderID := inputs.getOrderID(index)
-		if _, isDiscarded := p.discardedOrders[*orderID]; isDiscarded || isExhausted[phase] || !p.tryInput(inputs, index, &isExhausted[phase]) {
-			p.discarded, p.discardedOrders[*orderID] = append(p.discarded, index), struct{}{}
+	inputs.visitInputs(p.Ledger, p.indexes, func(input *blockInput) {
+		orderID, phase := input.getOrderID(), input.getPhase()
+		if _, isDiscarded := p.discardedOrders[*orderID]; isDiscarded || isExhausted[phase] || !p.tryInput(inputs, input, &isExhausted[phase]) {
+			p.discarded, p.discardedOrders[*orderID] = append(p.discarded, input.index), struct{}{}
 		}
 	})
 }
 
 // tryInput reports whether the input has applied. Otherwise it has had no effect.
-func (p *partition) tryInput(inputs *inputList, index int32, isExhausted *bool) (isApplied bool) {
+func (p *partition) tryInput(inputs *inputList, input *blockInput, isExhausted *bool) (isApplied bool) {
 	start := stepMark{p.context.GetMark(), p.output.getMark()}
 	defer func() {
 		if isApplied {
@@ -79,14 +79,14 @@ func (p *partition) tryInput(inputs *inputList, index int32, isExhausted *bool) 
 		p.destination.DiscardStep()
 		p.view.FinishPrefetches()
 	}()
-	p.output.inputIndex = index
-	inputs.applyInput(p.Ledger, index)
+	p.output.inputIndex = input.index
+	inputs.applyInput(p.Ledger, input)
 	if p.context.GetRemainingBudget() < 0 {
 		p.context.RequireSerialPhase()
 	}
 	p.issuer.FlushReservation()
 	if !p.view.OwnsKeyRange() {
-		p.steps = append(p.steps, appliedStep{index, start, p.view.GetMark()})
+		p.steps = append(p.steps, appliedStep{input.index, start, p.view.GetMark()})
 	}
 	return true
 }

@@ -71,8 +71,8 @@ func TestPlantedBugs(t *testing.T) {
 		{"relayed_step_is_forgotten", schedules, "has records", "issuer/statements.go", "r.relayedSteps.Put(new(r.step.makeKey())[:], []byte{byte(statement.Author)})", ""},
 		{
 			// Invented steps never apply, so the pause never ends and equals dropping the messages.
-			"channel_pauses_at_parked_step_quota", "TestFaultScenarios/parked_step_flood", "expected the ACTIVE, confirmed state", "apply_messages.go", "l.applyMessage(batch, input.index)",
-			"if l.CountRecords().ParkedSteps <= 1000 { l.applyMessage(batch, input.index) }",
+			"channel_pauses_at_parked_step_quota", "TestFaultScenarios/parked_step_flood", "expected the ACTIVE, confirmed state", "apply_messages.go", "l.applyMessage(batch.PreparedBatch, input.getMessageIndex())",
+			"if l.CountRecords().ParkedSteps <= 1000 { l.applyMessage(batch.PreparedBatch, input.getMessageIndex()) }",
 		},
 		{"any_confirm_causes_an_evaluation", "TestUnrelatedConfirmExports", "expected 1 settlements", "destination/messages.go", "order.reservedBy.Contains(issuer) || ", "r.EvaluateOrder(orderID); "},
 		{"label_entries_are_unbounded", "TestExportLabelEntryLimit", "the first Exported", "source/export.go", "entryCount > maxExportLabelEntries", "false"},

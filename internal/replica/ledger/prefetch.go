@@ -5,27 +5,29 @@ import (
 	"github.com/tevora-clearing/tessera/message"
 )
 
-func (l *Ledger) prefetchMessages(messages []blockMessage, indexes []int32) {
-	window, encodings := make([]*messageSummary, 0, prefetchWindow), make([]*[]byte, 0, prefetchWindow)
-	for _, index := range indexes {
-		input := &messages[index]
-		if input.index == batchStart {
-			continue
+// prefetchInputs makes one pass over window for each link in the chain of cache misses that a step has.
+func (l *Ledger) prefetchInputs(window []blockInput) {
+	for index := range window {
+		if input := &window[index]; input.request != nil {
+			table.PrefetchValue(input.request)
+		} else if input.summary != nil {
+			table.PrefetchValue(input.summary)
+			table.PrefetchValue(&input.batch.Encoded[input.getMessageIndex()])
 		}
-		summary := input.batch.getSummary(input.index)
-		table.PrefetchValue(summary)
-		table.PrefetchValue(&input.batch.Encoded[input.index])
-		window, encodings = append(window, summary), append(encodings, &input.batch.Encoded[input.index])
 	}
-	for index, summary := range window {
-		if !summary.isMalformed {
-			table.PrefetchBytes(*encodings[index])
-			l.prefetchMessage(summary)
+	for index := range window {
+		if input := &window[index]; input.request != nil {
+			l.prefetchRequest(input.request)
+		} else if input.summary != nil && !input.summary.isMalformed {
+			table.PrefetchBytes(input.batch.Encoded[input.getMessageIndex()])
+			l.prefetchMessage(input.summary)
 		}
 	}
 	l.context.Store.FinishPrefetches()
-	for _, summary := range window {
-		l.prefetchOrderReceipts(summary)
+	for index := range window {
+		if summary := window[index].summary; summary != nil {
+			l.prefetchOrderReceipts(summary)
+		}
 	}
 	l.context.Store.FinishPrefetches()
 }
@@ -62,20 +64,12 @@ func (l *Ledger) prefetchOrderReceipts(summary *messageSummary) {
 	}
 }
 
-// prefetchRequests takes indexes at which the requests start with firstIndex.
-func (l *Ledger) prefetchRequests(requests []PreparedRequest, indexes []int32, firstIndex int32) {
-	for _, index := range indexes {
-		table.PrefetchValue(&requests[index-firstIndex])
+func (l *Ledger) prefetchRequest(request *PreparedRequest) {
+	table.PrefetchBytes(request.Encoded)
+	l.context.RequestDecisions.PrefetchDecision(&request.ID)
+	l.context.OpenExports.PrefetchAbsent(request.ID[:])
+	l.context.Receipts.PrefetchRecord(request.firstInputID[:])
+	if request.isForIssuer {
+		l.issuer.PrefetchStatement(&request.ID, &request.firstInputID)
 	}
-	for _, index := range indexes {
-		request := &requests[index-firstIndex]
-		table.PrefetchBytes(request.Encoded)
-		l.context.RequestDecisions.PrefetchDecision(&request.ID)
-		l.context.OpenExports.PrefetchAbsent(request.ID[:])
-		l.context.Receipts.PrefetchRecord(request.firstInputID[:])
-		if request.isForIssuer {
-			l.issuer.PrefetchStatement(&request.ID, &request.firstInputID)
-		}
-	}
-	l.context.Store.FinishPrefetches()
 }

@@ -88,7 +88,7 @@ func (l *Ledger) applyInputs(batches []PreparedBatch, requests []PreparedRequest
 		l.applySerially(appendRange(l.serialIndexes[:0], 0, l.inputs.countInputs()))
 		return messageCount
 	}
-	l.inputs.listRoutes(batches)
+	l.inputs.listRoutes()
 	for start, routes := int32(0), l.inputs.routes; len(routes) > 0; {
 		count := cmp.Or(bytes.IndexByte(routes, routeBarrier)+1, len(routes))
 		l.applySegment(segment{start, routes[:count]})
@@ -106,7 +106,7 @@ func appendRange(indexes []int32, start, count int32) []int32 {
 
 func (l *Ledger) applySerially(indexes []int32) {
 	l.serialIndexes = indexes
-	l.inputs.visitInputs(l, indexes, func(_ block.Phase, index int32) { l.inputs.applyInput(l, index) })
+	l.inputs.visitInputs(l, indexes, func(input *blockInput) { l.inputs.applyInput(l, input) })
 }
 
 // segmentWeights holds the weight of the inputs of each route, by phase.
@@ -138,7 +138,7 @@ func (w *segmentWeights) shareBudgets(index int, remaining block.Budgets) (share
 
 func (l *Ledger) applySegment(inputs segment) {
 	var weights segmentWeights
-	messageCount := min(max(int(l.inputs.getFirstRequestIndex()-inputs.start), 0), len(inputs.routes))
+	messageCount := min(max(int(l.inputs.firstRequestIndex-inputs.start), 0), len(inputs.routes))
 	weights.addInputs(block.MessagePhase, inputs.routes[:messageCount])
 	weights.addInputs(block.RequestPhase, inputs.routes[messageCount:])
 	if weights.total[block.MessagePhase]+weights.total[block.RequestPhase] <= l.config.MinParallelBytes/bytesPerWeight {

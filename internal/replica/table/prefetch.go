@@ -38,15 +38,6 @@ func (t *Table) queuePrefetch(key []byte, probes *[]indexEntry) {
 	if t.residentCount == 0 {
 		return
 	}
-	keyHash := t.hashKey(key)
-	if t.buffer != nil && len(t.buffer.buckets) > 0 {
-		PrefetchValue(t.buffer.getBucket(keyHash))
-	}
-	t.queueProbe(keyHash, probes)
-}
-
-// queueProbe needs a table with records in memory.
-func (t *Table) queueProbe(keyHash uint64, probes *[]indexEntry) {
 	switch len(t.queued.probes) + len(t.queued.absentProbes) {
 	case 0:
 		t.store.prefetchedTables = append(t.store.prefetchedTables, t)
@@ -55,7 +46,7 @@ func (t *Table) queueProbe(keyHash uint64, probes *[]indexEntry) {
 		t.prefetchPages()
 		t.prefetchSlots()
 	}
-	probe := makeIndexEntry(keyHash, 0)
+	probe := makeIndexEntry(t.hashKey(key), 0)
 	PrefetchValue(t.index.getSegment(probe))
 	*probes = append(*probes, probe)
 }

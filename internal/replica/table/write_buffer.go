@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	minWriteBufferBuckets = 256
-	bucketsPerWrite       = 2
+	minWriteBufferBuckets = 128
+	maxWritesPerBucket    = 4
 )
 
 type writeKind uint8
@@ -28,14 +28,24 @@ type writeBuffer struct {
 	partition *Partition
 	writes    []bufferedWrite
 	data      []byte // the key and value of each write
-	// buckets holds 1 + the index of a write, or 0. Its size is a power of two.
-	buckets []int32
+	// The size of buckets is a power of two.
+	buckets []writeChain
 }
 
+// writeChain has 1 + the index of its first write, or 0, and above that a filter with one bit for each write. So the lookup
+// of an absent key rarely takes a mispredicted branch.
+type writeChain uint64
+
+func (c writeChain) getLink() uint32 { return uint32(c) }
+
+func selectFilterBit(keyHash uint64) writeChain { return 1 << (32 + keyHash>>59) }
+
 type bufferedWrite struct {
-	keyHash                 uint64
-	offset, valueSize, next int32
-	kind                    writeKind
+	keyHash uint64
+	// next is the chain before this write.
+	next              writeChain
+	offset, valueSize int32
+	kind              writeKind
 }
 
 func (b *writeBuffer) reset() {
@@ -53,7 +63,7 @@ func (b *writeBuffer) growIndex() {
 	}
 }
 
-func (b *writeBuffer) getBucket(keyHash uint64) *int32 {
+func (b *writeBuffer) getBucket(keyHash uint64) *writeChain {
 	return &b.buckets[keyHash&uint64(len(b.buckets)-1)]
 }
 
@@ -72,11 +82,12 @@ func (b *writeBuffer) findValue(keyHash uint64, key []byte) (value []byte, isWri
 	if len(b.writes) == 0 {
 		return nil, false
 	}
-	for link := *b.getBucket(keyHash); link != 0; link = b.writes[link-1].next {
-		if b.writes[link-1].keyHash != keyHash {
+	for chain := *b.getBucket(keyHash); chain&selectFilterBit(keyHash) != 0; chain = b.writes[chain.getLink()-1].next {
+		index := int(chain.getLink() - 1)
+		if b.writes[index].keyHash != keyHash {
 			continue
 		}
-		if writtenKey, value := b.getWrite(int(link-1), len(key)); areKeysEqual(key, writtenKey) {
+		if writtenKey, value := b.getWrite(index, len(key)); areKeysEqual(key, writtenKey) {
 			return value, true
 		}
 	}
@@ -84,7 +95,7 @@ func (b *writeBuffer) findValue(keyHash uint64, key []byte) (value []byte, isWri
 }
 
 func (b *writeBuffer) addWrite(kind writeKind, keyHash uint64, key, value []byte) {
-	if bucketsPerWrite*len(b.writes) >= len(b.buckets) {
+	if len(b.writes) >= maxWritesPerBucket*len(b.buckets) {
 		b.growIndex()
 	}
 	// The fields are set one by one. A copy of the whole value would wait for all earlier stores, some of which miss the cache.
@@ -98,8 +109,9 @@ func (b *writeBuffer) addWrite(kind writeKind, keyHash uint64, key, value []byte
 }
 
 func (b *writeBuffer) linkWrite(index int) {
-	bucket := b.getBucket(b.writes[index].keyHash)
-	b.writes[index].next, *bucket = *bucket, int32(index+1)
+	write := &b.writes[index]
+	bucket := b.getBucket(write.keyHash)
+	write.next, *bucket = *bucket, *bucket>>32<<32|selectFilterBit(write.keyHash)|writeChain(index+1)
 }
 
 func (b *writeBuffer) removeLastWrite() {
