@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -29,7 +30,7 @@ func measureStatements(ctx context.Context) error {
 		}
 		var milliseconds, requestCounts []int64
 		for _, expected := range network.Samples {
-			if err := errors.Join(newCommand("devnet down").Run(), newCommand("devnet up --detach").Run(), ctx.Err()); err != nil {
+			if err := errors.Join(restartWithoutIndex(), ctx.Err()); err != nil {
 				return err
 			}
 			time.Sleep(time.Second)
@@ -44,6 +45,15 @@ func measureStatements(ctx context.Context) error {
 			slices.Sorted(slices.Values(milliseconds))[sampleCount/2], milliseconds, requestCounts)
 	}
 	return nil
+}
+
+func restartWithoutIndex() error {
+	err := newCommand("devnet down").Run()
+	runs, _ := filepath.Glob(joinPath("profile/data/*/archive/*.postings")) // The pattern is valid.
+	for _, path := range runs {
+		err = errors.Join(err, os.Remove(path))
+	}
+	return errors.Join(err, newCommand("devnet up --detach").Run())
 }
 
 // takeRequestCount returns the bucket's requests since the last call, or -1.

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -32,10 +33,11 @@ func (c cache[T]) getOrFetch(key string, fetch func() (T, error)) (T, error) {
 	return value.(T), err
 }
 
-// caches hold only verified data, and take up to about 80 MiB.
+// caches hold only verified data, apart from listedFiles, and take up to about 80 MiB.
 type caches struct {
 	// files and shardTables are by name, and the others by hash.
 	files         cache[*storedFile]
+	listedFiles   cache[uploadedFile]
 	shardTables   cache[*table]
 	pages, frames cache[[]byte]
 	decodedFrames cache[*decodedFrame]
@@ -45,6 +47,8 @@ type caches struct {
 	ownHeaders cache[struct{}]
 	// decodeSlots and prefetchSlots bound the cores and the requests that readers take.
 	decodeSlots, prefetchSlots chan struct{}
+	// prefetches has the keys of those that are running.
+	prefetches *sync.Map
 }
 
 func newCaches() caches {
@@ -52,5 +56,6 @@ func newCaches() caches {
 		files: newCache[*storedFile](128), shardTables: newCache[*table](512), pages: newCache[[]byte](256),
 		frames: newCache[[]byte](32), decodedFrames: newCache[*decodedFrame](4), verificationTimes: newCache[time.Time](1024),
 		ownHeaders: newCache[struct{}](64), decodeSlots: make(chan struct{}, 2), prefetchSlots: make(chan struct{}, 24),
+		listedFiles: newCache[uploadedFile](256), prefetches: new(sync.Map),
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"iter"
 	"path"
+	"slices"
 	"sort"
 	"strconv"
 	"strings"
@@ -65,9 +66,8 @@ func (a *Archive) iterateFiles(heights storage.HeightRange) iter.Seq2[uploadedFi
 				yield(uploadedFile{}, err)
 				return
 			}
-			for _, object := range objects {
-				file, isValid := a.parseOwnTableName(object.Name)
-				if isValid && file.Overlaps(heights) && !yield(file, nil) {
+			for _, file := range a.parseListing(objects) {
+				if file.Overlaps(heights) && !yield(file, nil) {
 					return
 				}
 			}
@@ -78,6 +78,29 @@ func (a *Archive) iterateFiles(heights storage.HeightRange) iter.Seq2[uploadedFi
 			}
 		}
 	}
+}
+
+// parseListing remembers the first files, which spares a scan the listing for each of them.
+func (a *Archive) parseListing(objects []objectstore.Object) (files []uploadedFile) {
+	for _, object := range objects {
+		if file, isValid := a.parseOwnTableName(object.Name); isValid {
+			files = append(files, file)
+		}
+	}
+	for _, file := range files[:min(len(files), firstListLimit)] {
+		a.caches.listedFiles.Add(file.Name, file)
+	}
+	return files
+}
+
+// findListedFile returns a file that a recent listing has named for height. It may be gone or forged.
+func (a *Archive) findListedFile(height uint64) (uploadedFile, bool) {
+	for _, file := range slices.Backward(a.caches.listedFiles.Values()) {
+		if file.Contains(height) {
+			return file, true
+		}
+	}
+	return uploadedFile{}, false
 }
 
 // storedFile is an archive file with its verified table, whose chunks are its frames.

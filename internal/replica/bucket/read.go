@@ -13,9 +13,6 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 )
 
-// readAheadFrames is how many frames are prefetched for a reader that moves from one frame to the next.
-const readAheadFrames = 6
-
 var errNotStarted = errors.New("the replica is starting")
 
 // fetchedFrame is a frame that matches its table.
@@ -116,6 +113,12 @@ func (a *Archive) fetchFrame(height uint64) (frame fetchedFrame, err error) {
 			}
 		}
 	}
+	if file, isListed := a.findListedFile(height); isListed {
+		frame, err = a.fetchFrameOfFile(file, height)
+		if !isDamage(err) {
+			return frame, err
+		}
+	}
 	for file, err := range a.iterateFiles(newRange(height, height+1)) {
 		if err == nil {
 			frame, err = a.fetchFrameOfFile(file, height)
@@ -140,39 +143,4 @@ func (a *Archive) fetchFrameOfFile(file uploadedFile, height uint64) (frame fetc
 	location := frame.file.chunks[frame.index]
 	frame.data, err = a.caches.frames.getOrFetch(string(location.hash[:]), func() ([]byte, error) { return a.readChunks(formatFileName(file), 0, location) })
 	return frame, err
-}
-
-// maybeReadAhead serves scans in both directions, and the restoring of a delivery's proof from later blocks.
-func (a *Archive) maybeReadAhead(frame fetchedFrame) {
-	file, heights, direction := frame.file, frame.file.chunks[frame.index].getHeights(), 1
-	beyondFile := file.EndHeight
-	if a.NeedsDecode(heights.FirstHeight - 1) {
-		if a.NeedsDecode(heights.EndHeight) {
-			return
-		}
-		direction, beyondFile = -1, file.FirstHeight-1
-	}
-	for distance := 1; distance <= readAheadFrames; distance++ {
-		index := frame.index + direction*distance
-		if index < 0 || index == len(file.chunks) {
-			a.PrefetchBlock(beyondFile)
-			return
-		}
-		a.PrefetchBlock(file.chunks[index].getHeights().FirstHeight)
-	}
-}
-
-// PrefetchBlock implements storage.Remote.
-func (a *Archive) PrefetchBlock(height uint64) {
-	if current := a.root.Load(); current == nil || !current.Blocks.Contains(height) || !a.NeedsDecode(height) {
-		return
-	}
-	select {
-	case a.caches.prefetchSlots <- struct{}{}:
-		go func() {
-			_, _ = a.fetchFrame(height) // The read that follows reports an error.
-			<-a.caches.prefetchSlots
-		}()
-	default:
-	}
 }
