@@ -33,7 +33,7 @@ type Config struct {
 	Marks consensus.MarkStore
 	// Checkpoints, unless nil, shorten the replay of a statement.
 	Checkpoints storagetypes.CheckpointStore
-	// Sleep, unless nil, pauses such a replay on a busy ledger.
+	// Sleep, unless nil, pauses such a replay under load.
 	Sleep func(time.Duration)
 	// VerifyAuditor checks the certificate in a challenge. It must be safe on any thread.
 	VerifyAuditor challenge.AuditorVerifier

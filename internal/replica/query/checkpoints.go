@@ -33,19 +33,20 @@ const (
 type loadMonitor struct {
 	periodStart clock.Instant
 	periodBytes int64
-	isBusy      atomic.Bool
+	// bytesPerSecond is at most minBusyBytesPerSecond.
+	bytesPerSecond atomic.Int64
 }
 
 func (m *loadMonitor) addBytes(now clock.Instant, sizeBytes int) {
 	m.periodBytes += int64(sizeBytes)
 	if period := now.Sub(m.periodStart); period >= time.Second {
-		m.isBusy.Store(float64(m.periodBytes) >= minBusyBytesPerSecond*period.Seconds())
+		m.bytesPerSecond.Store(min(int64(float64(m.periodBytes)/period.Seconds()), minBusyBytesPerSecond))
 		m.periodStart, m.periodBytes = now, 0
 	}
 }
 
 func (m *loadMonitor) getCheckpointFactor() int64 {
-	if m.isBusy.Load() {
+	if m.bytesPerSecond.Load() == minBusyBytesPerSecond {
 		return busyCheckpointFactor
 	}
 	return 1

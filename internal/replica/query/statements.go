@@ -13,8 +13,9 @@ import (
 
 const (
 	// On a busy ledger a replay pauses this long for each byte that it has read, which leaves it about a tenth of a core.
+	// Below minBusyBytesPerSecond, the pause is proportional to the load.
 	busyPausePerByte = 100 * time.Nanosecond
-	minReplayPause   = 10 * time.Millisecond
+	minReplayPause   = 2 * time.Millisecond
 	// statementCacheTimeout ends the wait for a client's next page.
 	statementCacheTimeout = 2 * time.Minute
 )
@@ -76,10 +77,8 @@ func (s *Service) prepareReplay(q request, query api.StatementQuery, selector st
 	s.statementsExpireAt = s.loop.Now().Add(statementCacheTimeout)
 	var pause time.Duration
 	source := statement.Source{Store: q.meter, Checkpoints: s.config.Checkpoints, ReportProgress: func(sizeBytes int) {
-		if s.config.Sleep != nil && s.load.isBusy.Load() {
-			pause += time.Duration(sizeBytes) * busyPausePerByte
-		}
-		if pause >= minReplayPause && !q.meter.isCanceled.Load() {
+		pause += time.Duration(int64(sizeBytes)*s.load.bytesPerSecond.Load()/minBusyBytesPerSecond) * busyPausePerByte
+		if pause >= minReplayPause && s.config.Sleep != nil && !q.meter.isCanceled.Load() {
 			s.config.Sleep(pause)
 			pause = 0
 		}

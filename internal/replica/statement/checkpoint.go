@@ -17,7 +17,8 @@ const (
 	ownerShardCount = 64
 	termsShardIndex = ownerShardCount
 	// maxPartBytes bounds the memory of a CheckpointWriter.
-	maxPartBytes = 16 << 20
+	maxPartBytes        = 16 << 20
+	typicalHoldingBytes = 80
 )
 
 func selectOwnerShard(owner receipt.PublicKey) int { return int(owner[0]) % ownerShardCount }
@@ -116,8 +117,10 @@ func (r *replay) loadLastCheckpoint() (uint64, error) {
 func (r *replay) loadCheckpoint(checkpoint storagetypes.Checkpoint) error {
 	r.Store.PrefetchBlocks([]uint64{checkpoint.EndHeight})
 	encoded, err := r.Checkpoints.ReadShard(checkpoint, r.getShardIndex(), func(shard []byte) error {
-		defer r.ReportProgress(len(shard))
-		return api.VisitHoldings(shard, func(holding *api.Holding) { r.addHolding(*holding) })
+		return api.VisitHoldings(shard, func(holding *api.Holding) {
+			r.addHolding(*holding)
+			r.ReportProgress(typicalHoldingBytes)
+		})
 	})
 	if err != nil {
 		return err

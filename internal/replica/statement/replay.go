@@ -24,7 +24,7 @@ type Source struct {
 	Store archive.Store
 	// Checkpoints may be nil. They change no result.
 	Checkpoints storagetypes.CheckpointStore
-	// ReportProgress gets the size of each block and shard, and may pause the replay.
+	// ReportProgress gets the size of what has been read, and may pause the replay.
 	ReportProgress func(sizeBytes int)
 }
 
