@@ -16,6 +16,8 @@ const (
 	QueryPastHoldings = "past-holdings"
 	// QueryStock takes a StatementQuery without an owner, and returns a StatementPage with the locked or frozen receipts.
 	QueryStock = "stock"
+	// QueryCheckpoint takes a height, and returns the one from which this replica replays a statement for it. Replicas differ in that.
+	QueryCheckpoint = "checkpoint"
 	// QuerySettled takes a SettledQuery and returns one boolean for each order.
 	QuerySettled = "settled"
 )

@@ -65,7 +65,7 @@ func (c *Client) QueryMatching(ctx context.Context, ledger label.LedgerID, kind 
 }
 
 // queryMatchingWithDelay asks a further replica after each nextDelay without an answer.
-func (c *Client) queryMatchingWithDelay(ctx context.Context, ledger label.LedgerID, kind string, body []byte, nextDelay time.Duration) (matching []byte, err error) {
+func (c *Client) queryMatchingWithDelay(ctx context.Context, ledger label.LedgerID, kind string, body []byte, nextDelay time.Duration, order ...*stream) (matching []byte, err error) {
 	answers := map[uint8][]byte{}
 	err = c.collectAnswers(ctx, ledger, kind, body, proof.MaxFaultyReplicas+1, nextDelay, func(replicaIndex uint8, answer []byte) error {
 		answers[replicaIndex] = answer
@@ -80,7 +80,7 @@ func (c *Client) queryMatchingWithDelay(ctx context.Context, ledger label.Ledger
 		}
 		matching = answer
 		return nil
-	})
+	}, order...)
 	return matching, err
 }
 
@@ -95,8 +95,9 @@ type queryResponse struct {
 }
 
 // collectAnswers implements Query. It starts with initialCount replicas at once, and adds one after each nextDelay.
+// order, unless empty, has all replicas and replaces rankReplicas.
 func (c *Client) collectAnswers(ctx context.Context, ledger label.LedgerID, kind string, body []byte, initialCount int, nextDelay time.Duration,
-	accept func(replicaIndex uint8, answer []byte) error,
+	accept func(replicaIndex uint8, answer []byte) error, order ...*stream,
 ) error {
 	if err := c.checkLedger(ledger); err != nil {
 		return err
@@ -104,7 +105,10 @@ func (c *Client) collectAnswers(ctx context.Context, ledger label.LedgerID, kind
 	ctx, cancel := c.newLedgerContext(ctx, ledger)
 	defer cancel()
 	s := c.getSession(ledger)
-	candidates, responses := s.rankReplicas(), make(chan queryResponse, proof.ReplicaCount)
+	candidates, responses := slices.Clone(order), make(chan queryResponse, proof.ReplicaCount)
+	if len(candidates) == 0 {
+		candidates = s.rankReplicas()
+	}
 	var waiting []*stream
 	timer := time.NewTimer(nextDelay)
 	defer timer.Stop()

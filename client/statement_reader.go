@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"math"
 	"math/big"
 	"slices"
 	"time"
@@ -13,14 +14,20 @@ import (
 	"github.com/tevora-clearing/tessera/api"
 	"github.com/tevora-clearing/tessera/internal/common/boundedjson"
 	"github.com/tevora-clearing/tessera/label"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
 // maxStatementPages ends the part of a dishonest ledger, at about 1 GiB of pages or 10 million receipts.
 const maxStatementPages = 1024
 
-// nextReplayDelay is long, because a replay can take seconds, and the query for the cut has already put a silent replica last.
-const nextReplayDelay = 8 * time.Second
+const (
+	// nextReplayDelay is long, because a replay can take seconds, and rankByCheckpoint has already put a silent replica last.
+	nextReplayDelay = 8 * time.Second
+	// rankByCheckpoint waits for all replicas up to rankingTimeout, and for the last one up to lastRankTimeout.
+	rankingTimeout  = time.Second
+	lastRankTimeout = 50 * time.Millisecond
+)
 
 // StatementReader reads a statement of any length in bounded memory. It is not safe for concurrent use.
 type StatementReader struct {
@@ -31,6 +38,8 @@ type StatementReader struct {
 	// errs has the missing ledgers, and firstPages the unread pages of the others.
 	errs       ledgerErrors
 	firstPages map[label.LedgerID]statementPage
+	// replicaOrders send all pages to the replicas that have replayed the first.
+	replicaOrders [label.MaxLedgers][]*stream
 }
 
 // statementPage is a verified api.StatementPage, without the holdings that do not count.
@@ -67,7 +76,10 @@ func (c *Client) openStatement(ctx context.Context, cut *statementCut, kind stri
 	if !c.canFollow(owner, ledgers) && owner.Signer == nil {
 		return nil, fmt.Errorf("%w: a statement of ledgers %v needs an auditor's certificate or, for holdings, the owner's key", ErrPermissionDenied, ledgers)
 	}
-	responses := callLedgers(ledgers.Intersect(cut.ledgers), func(ledger label.LedgerID) (statementPage, error) { return r.readPage(ctx, ledger, receipt.ID{}) })
+	responses := callLedgers(ledgers.Intersect(cut.ledgers), func(ledger label.LedgerID) (statementPage, error) {
+		r.replicaOrders[ledger] = c.rankByCheckpoint(ctx, ledger, cut.heights[ledger])
+		return r.readPage(ctx, ledger, receipt.ID{})
+	})
 	for range cap(responses) {
 		if response := <-responses; response.err != nil {
 			r.errs[response.ledger] = response.err
@@ -76,6 +88,33 @@ func (c *Client) openStatement(ctx context.Context, cut *statementCut, kind stri
 		}
 	}
 	return r, c.selectFatalError(owner, r.errs, false, ErrUnauthenticated, ErrPermissionDenied)
+}
+
+// rankByCheckpoint prefers the replicas with the latest checkpoints up to height, which have the fewest blocks to replay. A lie costs only time.
+func (c *Client) rankByCheckpoint(ctx context.Context, ledger label.LedgerID, height uint64) []*stream {
+	ctx, cancel := context.WithTimeout(ctx, rankingTimeout)
+	defer cancel()
+	replicas, responses := c.getSession(ledger).rankReplicas(), make(chan queryResponse, proof.ReplicaCount)
+	distances := map[*stream]uint64{}
+	for _, replica := range replicas {
+		distances[replica] = math.MaxUint64
+		c.startQuery(ctx, replica.id, api.QueryCheckpoint, encodeQuery(height), func(body []byte, err error) { responses <- queryResponse{replica, body, err} })
+	}
+	for responseCount := 0; responseCount < len(replicas) && ctx.Err() == nil; responseCount++ {
+		if responseCount == proof.QuorumSize {
+			time.AfterFunc(lastRankTimeout, cancel)
+		}
+		select {
+		case <-ctx.Done():
+		case response := <-responses:
+			var baseHeight uint64
+			if response.err == nil && boundedjson.Unmarshal(response.body, &baseHeight) == nil && baseHeight <= height {
+				distances[response.replica] = height - baseHeight
+			}
+		}
+	}
+	slices.SortStableFunc(replicas, func(a, b *stream) int { return cmp.Compare(distances[a], distances[b]) })
+	return replicas
 }
 
 // IterateParts yields each receipt once, in parts of up to about 12,000, ordered by the ledger that lists it and then by ID.
@@ -129,7 +168,7 @@ func (r *StatementReader) readPage(ctx context.Context, ledger label.LedgerID, s
 		return statementPage{}, err
 	}
 	var answer api.StatementPage
-	encoded, err := r.client.queryMatchingWithDelay(ctx, ledger, r.kind, encodeQuery(query), nextReplayDelay)
+	encoded, err := r.client.queryMatchingWithDelay(ctx, ledger, r.kind, encodeQuery(query), nextReplayDelay, r.replicaOrders[ledger]...)
 	if err == nil {
 		err = boundedjson.Unmarshal(encoded, &answer)
 	}

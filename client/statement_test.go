@@ -12,7 +12,7 @@ import (
 
 func TestLyingReplicaCannotChangeStatement(t *testing.T) {
 	t.Parallel()
-	for _, lieKind := range []string{api.QueryCut, api.QueryPastHoldings, api.QuerySettled} {
+	for _, lieKind := range []string{api.QueryCut, api.QueryCheckpoint, api.QueryPastHoldings, api.QuerySettled} {
 		for liar := range uint8(proof.ReplicaCount) {
 			network, asOf := startFakeNetwork(t), time.Now().Add(-time.Hour)
 			inTransit := api.Holding{State: network.newView(receipt.ID{1}, 1, sourceLedger).State, OrderID: receipt.OrderID{1}, Destination: destinationLedger}
@@ -21,11 +21,13 @@ func TestLyingReplicaCannotChangeStatement(t *testing.T) {
 				api.QueryCut:          api.CutResult{Height: 7, MaxTime: receipt.NewTimestamp(asOf)},
 				api.QueryPastHoldings: api.StatementPage{Holdings: inTransit.AppendTo(nil)},
 				api.QuerySettled:      []bool{false},
+				api.QueryCheckpoint:   0,
 			}
 			lies := map[string]any{
 				api.QueryCut:          api.CutResult{Height: 1, MaxTime: receipt.NewTimestamp(asOf.Add(-time.Minute))},
 				api.QueryPastHoldings: api.StatementPage{Holdings: forged.AppendTo(nil)},
 				api.QuerySettled:      []bool{true},
+				api.QueryCheckpoint:   7,
 			}
 			network.setScript(fakeScript{query: func(replica proof.ReplicaID, query *api.Query) []byte {
 				if replica.Index == liar && query.Kind == lieKind {
@@ -39,6 +41,20 @@ func TestLyingReplicaCannotChangeStatement(t *testing.T) {
 			if len(statement.Holdings) != 1 || !statement.Holdings[0].State.Equal(&inTransit.State) || len(statement.Missing)+len(statement.EarlierTimes) > 0 {
 				t.Errorf("with replica %d lying on %s the statement is %+v, expected only %+v", liar, lieKind, statement, inTransit)
 			}
+		}
+	}
+}
+
+func TestStatementAsksTheReplicasWithTheLatestCheckpoints(t *testing.T) {
+	t.Parallel()
+	for latest := range uint8(proof.ReplicaCount) {
+		network := startFakeNetwork(t)
+		network.setScript(fakeScript{query: func(replica proof.ReplicaID, _ *api.Query) []byte {
+			return encodeQuery(10 - (replica.Index+proof.ReplicaCount-latest)%proof.ReplicaCount)
+		}})
+		replicas := network.client.rankByCheckpoint(newContext(t, hangTimeout), sourceLedger, 10)
+		if first := replicas[0].id.Index; first != latest && first != (latest+1)%proof.ReplicaCount { // The slowest answer may be missed.
+			t.Errorf("the first replica is %d, expected %d or the next", first, latest)
 		}
 	}
 }

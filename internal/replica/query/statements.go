@@ -42,6 +42,20 @@ func (s *Service) handleCut(q request, query api.CutQuery) (response, error) {
 	}), nil
 }
 
+func (s *Service) handleCheckpoint(q request, height uint64) (response, error) {
+	q.meter.addWork(1, frameReadCost)
+	return newArchiveResponse(func() (uint64, error) {
+		if s.config.Checkpoints == nil {
+			return 0, nil
+		}
+		checkpoints, err := s.config.Checkpoints.ListCheckpoints(height)
+		if len(checkpoints) == 0 {
+			return 0, err
+		}
+		return checkpoints[0].BaseHeight, err
+	}), nil
+}
+
 // handleSettled needs no role: an order ID gives access to its outcome.
 func (s *Service) handleSettled(q request, query api.SettledQuery) (response, error) {
 	if len(query.OrderIDs) > api.MaxSettledOrders {

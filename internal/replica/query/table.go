@@ -72,6 +72,7 @@ var definitions = map[string]definition{
 	api.QueryHoldings:         {roleOwner, costState | costTables | costScan, decodeJSON((*Service).handleHoldings)},
 	api.QueryFeed:             {roleOwner, costState | costArchive, decodeJSON((*Service).handleFeed)},
 	api.QueryCut:              {roleAny, costState | costTables | costArchive, decodeJSON((*Service).handleCut)},
+	api.QueryCheckpoint:       {roleAny, costArchive, decodeJSON((*Service).handleCheckpoint)},
 	api.QuerySettled:          {roleAny, costState | costArchive, decodeJSON((*Service).handleSettled)},
 	api.QueryPastHoldings:     {roleOwner, costState | costArchive | costReplay, decodeJSON((*Service).handlePastHoldings)},
 	api.QueryStock:            {roleOperator, costState | costArchive | costReplay, decodeJSON((*Service).handleStock)},
