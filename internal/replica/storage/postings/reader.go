@@ -68,16 +68,7 @@ func (r *Reader) advance() {
 		r.current = endPosting
 		return
 	}
-	entry := r.page[r.offset:]
-	hashBytes, heightBytes := uint(entry[0]>>4), uint(entry[0]&15)
-	hashDelta := binary.LittleEndian.Uint64(entry[1:]) & (1<<(8*hashBytes) - 1)
-	heightDelta := binary.LittleEndian.Uint64(entry[1+hashBytes:]) & (1<<(8*heightBytes) - 1)
-	r.offset += int(1 + hashBytes + heightBytes)
-	baseHeight := r.FirstHeight
-	if hashDelta == 0 {
-		baseHeight = r.current.Height
-	}
-	r.current = Posting{r.current.Hash + hashDelta, baseHeight + heightDelta}
+	r.current, r.offset = decodeEntry(r.page, r.offset, r.current, r.FirstHeight)
 }
 
 // Seek moves to the first posting that is not before target.
@@ -135,65 +126,6 @@ func (r *Reader) AppendNextHeights(heights []uint64, hash uint64, limit int) ([]
 		r.advance()
 	}
 	return heights, r.err
-}
-
-// Merger combines runs in steps of bounded duration.
-type Merger struct{ inputs []*Reader }
-
-// NewMerger reads the first page of inputs, whose ranges must ascend.
-func NewMerger(inputs []*Reader) *Merger {
-	for _, input := range inputs {
-		input.advance()
-	}
-	return &Merger{inputs}
-}
-
-// MergePostings adds up to count postings to output, and reports whether none remain.
-func (m *Merger) MergePostings(output *Writer, count int) (isComplete bool, err error) {
-	return mergeInputs(m.inputs, HashLimit, count, output.AddPosting)
-}
-
-// VisitPostings visits the postings of inputs in order, from their last seek up to endHash. Their ranges must ascend.
-func VisitPostings(inputs []*Reader, endHash uint64, visit func(Posting)) error {
-	_, err := mergeInputs(inputs, endHash, math.MaxInt, visit)
-	return err
-}
-
-func mergeInputs(inputs []*Reader, endHash uint64, count int, visit func(Posting)) (isComplete bool, err error) {
-	// Each head is a hash and the index of its input, so that a minimum without branches selects
-	// the next posting: of equal hashes, the earlier input has the lower heights.
-	heads := make([]uint64, len(inputs))
-	for index, input := range inputs {
-		heads[index] = input.packHead(index)
-	}
-	for ; count > 0; count-- {
-		least := uint64(math.MaxUint64)
-		for _, head := range heads {
-			least = min(least, head)
-		}
-		if least == math.MaxUint64 || least>>positionBits >= endHash {
-			isComplete = true
-			break
-		}
-		index := int(least % MaxBufferBlocks)
-		input := inputs[index]
-		visit(input.current)
-		input.advance()
-		heads[index] = input.packHead(index)
-	}
-	for _, input := range inputs {
-		if input.err != nil {
-			return false, input.err
-		}
-	}
-	return isComplete, nil
-}
-
-func (r *Reader) packHead(index int) uint64 {
-	if r.current.Hash == endPosting.Hash {
-		return math.MaxUint64
-	}
-	return r.current.Hash<<positionBits | uint64(index)
 }
 
 // Err returns the error that ended a merge of this run, or nil.

@@ -53,25 +53,32 @@ func NewWriter(heights Range, appendPage func(page []byte)) *Writer {
 }
 
 // AddPosting appends a posting in the run's Range that is after all earlier ones.
-func (w *Writer) AddPosting(posting Posting) {
-	leaf := w.levels[0]
-	if leaf.end > lastEntryOffset {
-		w.finishChild(0)
+func (w *Writer) AddPosting(posting Posting) { w.addPostings([]Posting{posting}) }
+
+func (w *Writer) addPostings(postings []Posting) {
+	leaf, firstHeight := w.levels[0], w.heights.FirstHeight
+	end, previous := leaf.end, w.previous
+	for _, posting := range postings {
+		if end > lastEntryOffset {
+			leaf.end, end = end, headerBytes
+			w.finishChild(0)
+		}
+		if end == headerBytes {
+			leaf.first, previous = posting, Posting{0, firstHeight}
+		}
+		hashDelta, baseHeight := posting.Hash-previous.Hash, firstHeight
+		if hashDelta == 0 {
+			baseHeight = previous.Height
+		}
+		heightDelta := posting.Height - baseHeight
+		hashBytes, heightBytes := uint(bits.Len64(hashDelta)+7)/8, uint(bits.Len64(heightDelta)+7)/8
+		entry := (*[innerEntryBytes]byte)(leaf.data[end:])
+		entry[0] = byte(hashBytes<<4 | heightBytes)
+		binary.LittleEndian.PutUint64(entry[1:], hashDelta)
+		binary.LittleEndian.PutUint64(entry[1+hashBytes&15:], heightDelta)
+		end, previous = end+int(1+hashBytes+heightBytes), posting
 	}
-	if leaf.end == headerBytes {
-		leaf.first, w.previous = posting, Posting{0, w.heights.FirstHeight}
-	}
-	hashDelta, heightDelta := posting.Hash-w.previous.Hash, posting.Height-w.heights.FirstHeight
-	if hashDelta == 0 {
-		heightDelta = posting.Height - w.previous.Height
-	}
-	hashBytes, heightBytes := (bits.Len64(hashDelta)+7)/8, (bits.Len64(heightDelta)+7)/8
-	entry := leaf.data[leaf.end:]
-	entry[0] = byte(hashBytes<<4 | heightBytes)
-	binary.LittleEndian.PutUint64(entry[1:], hashDelta)
-	binary.LittleEndian.PutUint64(entry[1+hashBytes:], heightDelta)
-	leaf.end += 1 + hashBytes + heightBytes
-	w.previous = posting
+	leaf.end, w.previous = end, previous
 }
 
 // finishChild emits the page of level, and adds it to its parent.
