@@ -100,6 +100,12 @@ func (s *Store) deferBatch(firstHeight uint64) bool {
 	if !isBusy || s.options.RetentionBytes > 0 && backlogBytes >= s.options.RetentionBytes/2 || backlogBytes >= s.options.GetDeferrableBytes() {
 		return false
 	}
+	s.mutex.Lock()
+	if _, isInMemory := s.recent.findRecord(firstHeight, recordCommit); !isInMemory {
+		// The later blocks would also leave memory before their turn.
+		s.recent.removeBelow(compaction.GetWindowStart(endHeight))
+	}
+	s.mutex.Unlock()
 	s.pauseTask(deferralPause)
 	// Without new blocks, duration stops growing, and the load of other programs would defer the batch forever.
 	return s.CommittedHeight() >= endHeight

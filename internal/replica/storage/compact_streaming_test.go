@@ -223,3 +223,30 @@ func TestDeferralEndsWhenTheLedgerStopsCommitting(t *testing.T) {
 		t.Error("no archive file has started, expected one")
 	}
 }
+
+func TestLongDeferralKeepsOnlyTheLatestWindowInMemory(t *testing.T) {
+	const blockBytes, blockCount = 4 << 10, 200
+	var store *storage.Store
+	directory, options, readCounts := &logReadCounter{FS: memfs.New(1)}, streamingCompaction, map[uint64]int{}
+	options.SegmentBytes, options.RecentBytes = 16<<10, 500<<10
+	options.GetDeferrableBytes = func() int64 { return 1 << 30 }
+	options.Sleep = func(time.Duration) {
+		for _, height := range []uint64{blockCount - 20, blockCount - 7} {
+			if _, isCounted := readCounts[height]; !isCounted {
+				directory.openCount = 0
+				_, err := store.ReadEntry(height)
+				requireNoError(t, err)
+				readCounts[height] = directory.openCount
+			}
+		}
+	}
+	store = createStore(t, directory, options)
+	for height := uint64(1); height <= blockCount; height++ {
+		store.AppendBlock(height, makeCompressibleBytes(height, blockBytes), nil)
+		store.AppendCommit(height, int64(height), nil, nil, nil)
+	}
+	runTasks(store)
+	if readCounts[blockCount-20] == 0 || readCounts[blockCount-7] != 0 {
+		t.Errorf("the reads of the log by height are %v, expected some only below height 193", readCounts)
+	}
+}
