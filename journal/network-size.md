@@ -38,7 +38,10 @@ The three runs of 80 ledgers got 5.2, 4.1 and 5.4 cores, and saved 398, 718 and 
 - **Equal indexes** are already connected by gossip, so a retransmission needs no handshake. Two followers start at once, because the peer needs two to replace its leader.
 - **The common timeout** is twice the time that a quarter of eight peers exceed. Karn's rule was the wrong guess: once every channel retransmits, no sample is left.
   The time since the last attempt is a lower bound whichever attempt succeeded, and a silent leader does not inflate it.
-  Three slow ledgers can inflate it for all channels, which is a [known issue](../docs/known-issues.md). Requiring more of them delays the estimate under overload, and was not tried.
+  Three slow ledgers could inflate it for all channels. Requiring more of them would delay the estimate under overload. Instead, a channel that has been prompt meanwhile ignores it until it has doubled.
+  With 12 of 16 peers slow, a silent leader is now bypassed within 2 s instead of 6. The overload test has 1,410 retransmissions instead of 1,275, and 2% more deliveries.
+  Subtracting the earlier estimate gave 2.6 s, because the estimate decays and jumps back.
+- **Partial acknowledgements** extended a timeout of 4 s twice, so a leader that slowed its deliveries gradually could delay them by 8.5 s and more. The first attempt now comes within 4 s in all, which changed no count in the overload tests.
 - **The budget** of 24 a second bounds the time before that estimate has risen. It costs speed in one case: followers that replace a silent leader on 255 channels need 9 s for the last one.
   Networks of up to 49 ledgers fit into its burst.
 

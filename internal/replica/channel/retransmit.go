@@ -85,7 +85,7 @@ func (e *Endpoint) stopRetransmitTimer(now clock.Instant, id label.LedgerID) {
 		sender.rewindTo(peer)
 		// An acknowledgement of exactly the retransmitted batches suggests that only retransmissions arrive, so the fallback
 		// continues. A higher one shows that another route works. Under overload, it suggests nothing if there is no later batch.
-		isAmbiguous := peer.sentCount == sender.expectedCount && 2*e.commonLatency.estimate > e.getNormalTimeout()
+		isAmbiguous := peer.sentCount == sender.expectedCount && e.getCommonTimeout(sender) > e.getNormalTimeout()
 		if peer.acknowledgedCount == sender.expectedCount && !isAmbiguous {
 			sender.fallbackEnd = now.Add(fallbackTimeouts * e.options.RetransmitTimeout)
 		}
@@ -94,6 +94,11 @@ func (e *Endpoint) stopRetransmitTimer(now clock.Instant, id label.LedgerID) {
 	// would delay the retransmissions after the link has recovered.
 	if sender.attemptCount <= 1 {
 		sender.latency = max(sender.latency*3/4, elapsed>>sender.attemptCount)
+	}
+	if sender.attemptCount > 1 || now.Sub(sender.attemptStart) >= e.options.RetransmitTimeout {
+		sender.refutedLatency = 0
+	} else if sender.attemptCount == 0 && elapsed < e.options.RetransmitTimeout {
+		sender.refutedLatency = e.commonLatency.estimate
 	}
 	sender.attemptCount, sender.retransmitTime = 0, clock.Never
 }
@@ -121,8 +126,16 @@ func (e *Endpoint) getRetransmitTime(sender *sender) clock.Instant {
 	if sender.retransmitTime == clock.Never {
 		return clock.Never
 	}
-	commonTimeout := min(2*e.commonLatency.estimate, maxCommonTimeoutFactor*e.options.RetransmitTimeout)
-	return max(sender.retransmitTime, sender.attemptStart.Add(commonTimeout+sender.stagger), clock.Instant(e.retransmitBudget))
+	return max(sender.retransmitTime, sender.attemptStart.Add(e.getCommonTimeout(sender)+sender.stagger), clock.Instant(e.retransmitBudget))
+}
+
+// getCommonTimeout returns 0 for a channel that has been prompt while the others were about as slow as now.
+// A few slow ledgers could otherwise delay the retransmissions to all.
+func (e *Endpoint) getCommonTimeout(sender *sender) time.Duration {
+	if sender.attemptCount <= 1 && e.commonLatency.estimate < 2*sender.refutedLatency {
+		return 0
+	}
+	return min(2*e.commonLatency.estimate, maxCommonTimeoutFactor*e.options.RetransmitTimeout)
 }
 
 // maybeExtendTimer restarts the timer of a peer that is slow and not cut off, to which a retransmission would only add load.
@@ -133,7 +146,10 @@ func (e *Endpoint) maybeExtendTimer(now clock.Instant, id label.LedgerID) (isExt
 	}
 	sender.extensionCount++
 	e.startRetransmitTimer(now, peer, sender)
-	return true
+	if sender.attemptCount == 0 { // The slow one may be this ledger's leader, which only a retransmission shows.
+		sender.retransmitTime = min(sender.retransmitTime, sender.timerStart.Add(maxTimeoutFactor*e.options.RetransmitTimeout+sender.stagger))
+	}
+	return now < sender.retransmitTime
 }
 
 // retransmitOverdue sends each of overdue its oldest delivery while the budget lasts, the longest overdue first.

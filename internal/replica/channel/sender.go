@@ -39,6 +39,8 @@ type sender struct {
 	extensionCount int
 	// latency is a decaying maximum of the time until expectedCount was acknowledged.
 	latency time.Duration
+	// refutedLatency is the common estimate despite which the last acknowledgement was prompt, or 0.
+	refutedLatency time.Duration
 	// Until fallbackEnd, this replica sends as the leader does, on the route of its retransmissions.
 	fallbackEnd clock.Instant
 	peerView    uint64

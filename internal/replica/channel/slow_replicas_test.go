@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica/clock"
-	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -36,17 +35,15 @@ func (n *testNetwork) measureWorstDelay(duration time.Duration, getDelay func(se
 }
 
 func TestLeaderThatSlowsItsDeliveriesGraduallyIsBypassed(t *testing.T) {
-	knownbug.ExpectFailure(t, `a message took 8\.\d+s`, func(t *testing.T) {
-		worst := newTestNetwork(t, 2, DefaultOptions()).measureWorstDelay(80*time.Second, func(sent packet, elapsed time.Duration) time.Duration {
-			if sent.from == (proof.ReplicaID{}) {
-				return min(elapsed/8, 8500*time.Millisecond)
-			}
-			return 0
-		})
-		if limit := (maxTimeoutFactor + 1) * DefaultOptions().RetransmitTimeout; worst > limit {
-			t.Errorf("a message took %v, limit is %v", worst, limit)
+	worst := newTestNetwork(t, 2, DefaultOptions()).measureWorstDelay(80*time.Second, func(sent packet, elapsed time.Duration) time.Duration {
+		if sent.from == (proof.ReplicaID{}) {
+			return min(elapsed/8, 8500*time.Millisecond)
 		}
+		return 0
 	})
+	if limit := (maxTimeoutFactor + 1) * DefaultOptions().RetransmitTimeout; worst > limit {
+		t.Errorf("a message took %v, limit is %v", worst, limit)
+	}
 }
 
 // measureBypass returns the worst delay of a channel whose receiving leader stops reading, while slowCount other ledgers acknowledge late.
@@ -64,15 +61,11 @@ func measureBypass(t *testing.T, slowCount label.LedgerID) time.Duration {
 }
 
 func TestSlowLedgersDelayNoOtherRetransmission(t *testing.T) {
-	requireTimelyBypass := func(t *testing.T, slowCount label.LedgerID) {
+	for _, slowCount := range []label.LedgerID{2, 4, 12} {
 		if worst, limit := measureBypass(t, slowCount), 2*DefaultOptions().RetransmitTimeout; worst > limit {
 			t.Errorf("a message took %v with %d slow ledgers, limit is %v", worst, slowCount, limit)
 		}
 	}
-	t.Run("two", func(t *testing.T) { requireTimelyBypass(t, 2) })
-	t.Run("four", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "with 4 slow ledgers", func(t *testing.T) { requireTimelyBypass(t, 4) })
-	})
 }
 
 // The receiver's follower with the index of the sender's leader forwards only retransmissions, and the sender has a dead replica.

@@ -58,10 +58,10 @@ func (c *Core) getComparisonInterval() time.Duration {
 	t, ping := &c.timers, &c.comparison
 	hasLargeBlocks := float64(t.executionTime-ping.executionTime) > minExecutionShare/2*float64(t.elapsed-ping.sentAt)
 	switch {
-	case c.IsLeader() || !c.start.isFinished || t.elapsed-t.lastCommit >= maxBusyInterval:
+	case c.IsLeader() || !c.start.isFinished || t.elapsed-t.lastCommit >= c.options.ViewTimeout:
 	case hasLargeBlocks || c.peers[c.Leader()].speed.excessTime > 0:
 		return comparisonInterval
-	case c.monitor.busyCount >= busyBlockCount:
+	case c.monitor.busyCount >= busyBlockCount && t.elapsed-t.lastCommit < maxBusyInterval:
 		return c.options.StatusInterval / 2
 	}
 	return math.MaxInt64

@@ -84,3 +84,43 @@ func TestSlowExecutionReplacesLeader(t *testing.T) {
 		})
 	}
 }
+
+// Replica 3 reports no time of execution, and suspects the leader always or never.
+func TestLiarNeitherForcesNorBlocksAChange(t *testing.T) {
+	const interval = 40 * time.Millisecond
+	for _, test := range []struct {
+		leaderTime   time.Duration
+		liarSuspects bool
+		expectedView uint64
+	}{{10 * time.Millisecond, true, 0}, {20 * time.Millisecond, false, 1}} {
+		c := newClusterWithOptions(t, Options{LargeBlockBytes: 1})
+		liar := c.nodes[3]
+		c.runWithExecutionTimes(4*time.Second, interval, func(n *node) time.Duration {
+			liar.core.timers.executionTime, liar.core.peers[0].speed.excessTime = 0, 0
+			if test.liarSuspects && n == liar && liar.core.monitor.suspicions[3].expiry < liar.core.timers.elapsed+suspicionLifetime/2 {
+				liar.core.suspectLeader(slowExecution, 0)
+			}
+			if n.index == 0 {
+				return test.leaderTime
+			}
+			return 10 * time.Millisecond
+		})
+		if view := c.nodes[1].core.View(); view != test.expectedView {
+			t.Errorf("the view is %d with a leader's time of %v, expected %d", view, test.leaderTime, test.expectedView)
+		}
+	}
+}
+
+func TestLaggingFollowerDoesNotTakeItselfForFast(t *testing.T) {
+	for lag, expectedCount := range map[uint64]uint64{MaxWindowBlocks: 1, MaxWindowBlocks + 1: 0} {
+		core := newCluster(t).nodes[1].core
+		for index := range 4 {
+			core.timers.elapsed += comparisonInterval
+			core.peers[0].speed.isAwaited, core.comparison = true, comparisonPing{challenge: comparisonPingBit, sentAt: core.timers.elapsed}
+			core.comparePeer(0, &Status{Response: comparisonPingBit, CommittedHeight: lag, ExecutionTime: time.Duration(index+1) * comparisonInterval})
+		}
+		if count := core.Counters().SlowLeaderSuspicions; count != expectedCount {
+			t.Errorf("%d blocks behind, the follower has %d suspicions, expected %d", lag, count, expectedCount)
+		}
+	}
+}
