@@ -53,8 +53,8 @@ func compareSources(a, b Payment) int {
 	return cmp.Or(bytes.Compare(a.Owner.PublicKey[:], b.Owner.PublicKey[:]), cmp.Compare(a.Kind, b.Kind), bytes.Compare(a.Holder.PublicKey[:], b.Holder.PublicKey[:]))
 }
 
-// BuildPayments is BuildOrder for items, which may be none, followed by the inputs that it selects for payments. Each payer's change
-// is an output at destination. It selects only ACTIVE, confirmed receipts that are not frozen, tainted or disputed, whatever
+// BuildPayments is BuildOrder for items, which may be none, followed by the inputs that it selects for each source, in the order of payments.
+// Each payer's change is an output at destination. It selects only ACTIVE, confirmed receipts that are not frozen, tainted or disputed, whatever
 // Options.AllowTainted says, and waits for those of open orders if it needs them. FromOwners and ExpectedVersions apply to states.
 //
 // No other selection of c takes the same receipts until the order is refused, or until ctx ends before the order is submitted.
@@ -73,25 +73,30 @@ func (c *Client) BuildPayments(ctx context.Context, items []receipt.Item, states
 		payments[index].Kind = c.Manifest().NormalizeKind(payments[index].Kind)
 	}
 	// Selections wait for each other's receipts, so all take their sources in one order.
-	slices.SortStableFunc(payments, compareSources)
-	for len(payments) > 0 {
+	remaining := slices.SortedStableFunc(slices.Values(payments), compareSources)
+	itemsByPayment, statesByPayment := make([][]receipt.Item, len(payments)), make([][]receipt.State, len(payments))
+	for len(remaining) > 0 {
 		count := 1
-		for count < len(payments) && compareSources(payments[0], payments[count]) == 0 {
+		for count < len(remaining) && compareSources(remaining[0], remaining[count]) == 0 {
 			count++
 		}
-		group := payments[:count]
-		payments = payments[count:]
+		group, itemCount, stateCount := remaining[:count], len(s.items), len(s.states)
+		remaining = remaining[count:]
 		// Each later payment needs at least one input, and two outputs if it has change.
-		maxOutputs := receipt.MaxOutputs - s.countOutputs() - 2*len(payments)
+		maxOutputs := receipt.MaxOutputs - s.countOutputs() - 2*len(remaining)
 		err := s.selectInputs(ctx, &group[0].Source, func(pool *candidatePool) ([]receipt.Item, []receipt.State, error) {
 			defer pool.dropCandidates()
-			return pool.allocatePayments(group, min(maxOutputs, receipt.MaxInputs-len(s.states)-len(payments)), maxOutputs)
+			return pool.allocatePayments(group, min(maxOutputs, receipt.MaxInputs-stateCount-len(remaining)), maxOutputs)
 		})
 		if err != nil {
 			s.reservation.release()
 			return nil, err
 		}
+		index := slices.IndexFunc(payments, func(payment Payment) bool { return compareSources(payment, group[0]) == 0 })
+		itemsByPayment[index], statesByPayment[index] = s.items[itemCount:], s.states[stateCount:]
 	}
+	// Callers name outputs by position, which must not depend on the order of the payers' keys.
+	s.items, s.states = slices.Concat(items, slices.Concat(itemsByPayment...)), slices.Concat(states, slices.Concat(statesByPayment...))
 	return s.buildRequest(destination)
 }
 

@@ -40,7 +40,7 @@ const (
 var exclusionTexts = [exclusionCount]string{
 	excludedSuspect: "tainted or disputed", excludedUntrusted: "outside the trusted ledgers", excludedFrozen: "frozen",
 	excludedLocked: "locked, which only its holder can select", excludedExpired: "under an expired lock",
-	excludedNamed: "named by its ID elsewhere", excludedBusy: "in an open order or not yet confirmed",
+	excludedNamed: "named elsewhere", excludedBusy: "in an open order or not yet confirmed",
 }
 
 // candidatePool holds the listed receipts of one Source.

@@ -134,9 +134,11 @@ func (b *batchCall) runJob(ctx context.Context, job batchJob) batchCompletion {
 	if errors.Is(err, errKeyReused) {
 		b.reusedKeys.Store(job.trade, nil)
 	}
-	for index := range outcome.Receipts {
-		job.trade.Outputs = append(job.trade.Outputs, outcome.Receipts[index].State.ID)
+	outputs := make([]receipt.ID, len(outcome.Receipts))
+	for index := range outputs {
+		outputs[index] = outcome.Receipts[index].State.ID
 	}
+	job.trade.SetOutputs(outputs)
 	b.gateway.metrics.batchTrades.WithLabelValues(result.Status).Inc()
 	line, _ := json.Marshal(&result) // None of its types can fail.
 	return batchCompletion{job, result.Status, append(line, '\n')}

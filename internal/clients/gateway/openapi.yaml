@@ -590,7 +590,7 @@ components:
     LedgerName: {type: [integer, string], description: A ledger number or operator name.}
     Quantity: {type: string, pattern: "^-?[0-9]+$", description: "Milligrams, or the smallest unit of a registered kind."}
     Amount: {type: string, pattern: "^-?[0-9]+([.][0-9]+)?$", description: "The quantity of a registered kind in its unit, such as 1000.00. Metal has none."}
-    QuantityText: {type: string, description: "A number and a unit of mass, or an amount of a registered kind. It is never rounded.", examples: [25t, 12.5 kg, "1000.00"]}
+    QuantityText: {type: string, description: "A number and a unit of mass, or an amount of a registered kind with its decimals or its code. It is never rounded.", examples: [25t, 12.5 kg, "1000.00"]}
     Duration: {type: string, examples: [500ms, 30s, 5m]}
     Time: {type: string, format: date-time}
     NextCursor: {type: [string, "null"]}

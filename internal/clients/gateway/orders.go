@@ -25,6 +25,9 @@ func (g *gateway) submitOperation(newOperation func() wallet.Operation) handler 
 			if decodeError != nil {
 				return nil, decodeError
 			}
+			if err := current.wallet.CheckJSONQuantities(ctx, operation); err != nil {
+				return nil, err
+			}
 			return current.buildRoutableRequest(ctx, operation)
 		}
 		keyed, err := parseKeyedOperation(request, func() (receipt.Digest, error) {
@@ -151,6 +154,9 @@ func (g *gateway) createOrder(request *http.Request) (any, error) {
 	var draft wallet.Draft
 	draft.Deadline = wallet.DefaultDraftDeadline
 	if err := decodeBody(request, &draft); err != nil {
+		return nil, err
+	}
+	if err := getWallet(request).CheckJSONQuantities(request.Context(), &draft); err != nil {
 		return nil, err
 	}
 	ctx := listing.WithReservation(request.Context(), getCall(request).memory.reserveListedReceipts)

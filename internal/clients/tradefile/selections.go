@@ -2,10 +2,63 @@ package tradefile
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/tevora-clearing/tessera/internal/clients/wallet"
 	"github.com/tevora-clearing/tessera/receipt"
 )
+
+// lastUses has the position of the last trade that names each receipt. It is safe for concurrent use.
+type lastUses struct {
+	mutex     sync.RWMutex
+	positions map[receipt.ID]int
+}
+
+func (u *lastUses) addUse(id receipt.ID, position int) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.positions[id] = max(u.positions[id], position)
+}
+
+func (u *lastUses) isUsedAfter(id receipt.ID, position int) bool {
+	u.mutex.RLock()
+	defer u.mutex.RUnlock()
+	return u.positions[id] > position
+}
+
+// outputUses has the positions for a trade's outputs by index, until their IDs are known.
+type outputUses struct {
+	byID    *lastUses
+	byIndex map[int]int
+}
+
+// SetOutputs must precede the start of the Dependents and Followers of t.
+func (t *Trade) SetOutputs(ids []receipt.ID) {
+	t.Outputs = ids
+	for index := 0; t.outputUses != nil && index < len(ids); index++ {
+		if position, isNamed := t.outputUses.byIndex[index]; isNamed {
+			t.outputUses.byID.addUse(ids[index], position)
+		}
+	}
+}
+
+func (u *lastUses) addInputs(trade *Trade, position int) {
+	receipts, _ := trade.describeInputs()
+	for _, text := range receipts {
+		if id, err := receipt.ParseID(text); err == nil {
+			u.addUse(id, position)
+		}
+	}
+	for _, use := range trade.inputs {
+		if use.producer == nil {
+			continue
+		}
+		if use.producer.outputUses == nil {
+			use.producer.outputUses = &outputUses{u, map[int]int{}}
+		}
+		use.producer.outputUses.byIndex[use.outputIndex] = position
+	}
+}
 
 // listParties returns the owners whose receipts t selects, and the others whose holdings it changes.
 // isComplete is false if it has an input whose owner it does not state.
@@ -29,26 +82,21 @@ func (t *Trade) listParties() (payers, others []string, isComplete bool) {
 }
 
 // linkSelections makes a trade that selects an owner's receipts follow the earlier trades that can change that owner's holdings,
-// and keeps it from selecting a receipt that a later trade names by its ID.
+// and keeps it from selecting a receipt that a later trade names.
 func (r *inputResolver) linkSelections(trades []*Trade) {
 	if !slices.ContainsFunc(trades, func(trade *Trade) bool { return wallet.GetQuantityTerms(trade.Operation) != nil }) {
 		return
 	}
-	lastUses := map[receipt.ID]int{}
+	uses := &lastUses{positions: map[receipt.ID]int{}}
 	// changes has each owner's trades since, and including, its latest selection. Index 0 has those of unstated owners,
 	// since and including the first selection that follows all earlier ones.
 	changes := map[ownerIndex][]*Trade{}
 	hasUnstatedOwners := false
 	for position, trade := range sortByDependencies(trades) {
-		receipts, _ := trade.describeInputs()
-		for _, text := range receipts {
-			if id, err := receipt.ParseID(text); err == nil {
-				lastUses[id] = position
-			}
-		}
+		uses.addInputs(trade, position)
 		payers, others, isComplete := trade.listParties()
 		if terms := wallet.GetQuantityTerms(trade.Operation); terms != nil {
-			terms.IsExcluded = func(id receipt.ID) bool { return lastUses[id] > position }
+			terms.IsExcluded = func(id receipt.ID) bool { return uses.isUsedAfter(id, position) }
 			trade.followTrades(changes[0])
 			if hasUnstatedOwners {
 				changes[0], hasUnstatedOwners = []*Trade{trade}, false

@@ -45,3 +45,26 @@ last;transfer;;USD;1;e;f;1;;;;;
 		t.Errorf("pay_amount is %q, expected 250.5", amount)
 	}
 }
+
+func TestSelectionExcludesAnOutputThatALaterTradeNames(t *testing.T) {
+	trades, err := Parse(strings.NewReader(`id,op,receipts,kind,quantity,from_owner,to_owner,to_ledger
+purchase,transfer,,USD,3.00,a,b,1
+move,transfer,purchase#1,,,b,b,2
+payment,transfer,,USD,1.00,b,c,1
+withdrawal,redeem,purchase#2,,,b,,
+`), Options{})
+	if err == nil {
+		parseOwner := func(name string) (receipt.PublicKey, error) { return receipt.PublicKey{name[0]}, nil }
+		err = LinkTrades(trades, parseOwner, func(*Trade) ([]receipt.ID, error) { return nil, nil })
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	outputs, terms := []receipt.ID{{1}, {2}, {3}}, wallet.GetQuantityTerms(trades[2].Operation)
+	trades[0].SetOutputs(outputs)
+	for index, id := range outputs {
+		if expected := index == 1; terms.IsExcluded(id) != expected {
+			t.Errorf("IsExcluded of output %d is %v, expected %v", index+1, !expected, expected)
+		}
+	}
+}

@@ -35,10 +35,14 @@ type Trade struct {
 	Followers []*Trade
 	// DependencyCount is how often this trade is among the Dependents and Followers of others.
 	DependencyCount int
-	// Outputs are the resulting receipts. The caller sets them once the trade is saved.
+	// Outputs are the resulting receipts. The caller passes them to SetOutputs once the trade is saved.
 	Outputs []receipt.ID
 
 	inputs []input
+	// isJSON is false for a row of a CSV file.
+	isJSON bool
+	// outputUses is nil unless the file has a selection, and another trade names an output of this one.
+	outputUses *outputUses
 }
 
 var operationDecoders = map[string]func(encoded []byte) (wallet.Operation, error){

@@ -68,7 +68,11 @@ func Parse(input io.Reader, options Options) ([]*Trade, error) {
 func CheckFields(manifest *proof.Manifest, trades []*Trade) error {
 	var errs []error
 	for index := 0; index < len(trades) && len(errs) < maxReportedErrors; index++ {
-		if err := wallet.CheckSyntax(manifest, trades[index].Operation); err != nil {
+		err := wallet.CheckSyntax(manifest, trades[index].Operation)
+		if err == nil && trades[index].isJSON {
+			err = wallet.CheckJSONQuantities(func(string, string) *proof.Manifest { return manifest }, trades[index].Operation)
+		}
+		if err != nil {
 			// The cause is not wrapped, because it would select the error code of a single request.
 			errs = append(errs, fmt.Errorf("line %d: %.512s", trades[index].Line, err.Error()))
 		}
@@ -82,7 +86,8 @@ func CheckFields(manifest *proof.Manifest, trades []*Trade) error {
 func parseText(text string, options Options) ([]*Trade, error) {
 	listSources := options.listRows
 	start := strings.TrimSpace(text)
-	if start == "" || start[0] == '{' || start[0] == '[' {
+	isJSON := start == "" || start[0] == '{' || start[0] == '['
+	if isJSON {
 		listSources = listLines
 	}
 	sources, err := listSources(text)
@@ -94,7 +99,11 @@ func parseText(text string, options Options) ([]*Trade, error) {
 	case len(sources) > MaxTrades:
 		return nil, fmt.Errorf("it exceeds the limit of %d trades; split it", MaxTrades)
 	}
-	return decodeSources(sources)
+	trades, err := decodeSources(sources)
+	for index := 0; err == nil && index < len(trades); index++ {
+		trades[index].isJSON = isJSON
+	}
+	return trades, err
 }
 
 func listLines(text string) (sources []source, _ error) {

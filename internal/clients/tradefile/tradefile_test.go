@@ -111,7 +111,7 @@ func TestSpreadsheetFormEqualsJSONLines(t *testing.T) {
 	if jsonError != nil || csvError != nil {
 		t.Fatal(jsonError, csvError)
 	}
-	fromCSV[0].Outputs = []receipt.ID{{7}, {8}}
+	fromCSV[0].SetOutputs([]receipt.ID{{7}, {8}})
 	resolved, err := fromCSV[1].ResolveOperation()
 	if err != nil || resolved.(*wallet.Merge).Receipts[0] != (receipt.ID{8}).String() {
 		t.Errorf("resolved operation is %+v with error %v, expected the second output", resolved, err)

@@ -61,6 +61,8 @@ func TestCash(t *testing.T) {
 		t.Run(name, func(t *testing.T) { run(profile{t: t, directory: user.directory}) })
 	}
 	testCashTradeFile(user, post)
+	testOutputsOfSales(user, post)
+	testAmountsInJSON(user, post)
 	requireContains(t, user.runCommand("reconcile"), "0.00 USD")
 
 	owner := user.newCashOwner("7", "0", "1")
@@ -251,4 +253,43 @@ fee,transfer,,USD,999.99,SELLER,BUYER,0,,,,,
 	requireDeepEqual(p.t, "replayed trades", strings.Count(post(http.StatusOK, "batch", file), `"replayed":true`), 4)
 	p.requireTotals(seller, "USD: 0.01 USD; copper/A: 15 t")
 	p.requireTotals(names.Replace("BUYER"), "USD: 999.99 USD; copper/A: 35 t")
+}
+
+// Sales in both directions cover both orders of the two keys.
+func testOutputsOfSales(p profile, post func(expectedStatus int, path, body string) string) {
+	first, second, bank := p.newCashOwner("50.00", "0"), p.newCashOwner("50.00", "0"), p.newCashOwner("")
+	p.issueCopper("1", first)
+	p.issueCopper("1", second)
+	file := strings.NewReplacer("FIRST", first, "SECOND", second, "BANK", bank).Replace(`id,op,receipts,kind,quantity,from_owner,to_owner,to_ledger,pay_kind,pay_amount,holder,purpose
+sale-1,transfer,,copper/A,10t,FIRST,SECOND,1,USD,1.00,,
+sale-2,transfer,,copper/A,9t,SECOND,FIRST,1,USD,2.00,,
+sale-3,transfer,,copper/A,1t,FIRST,BANK,1,,,,
+move-1,transfer,sale-1#1,,,,,2,,,,
+pledge-1,lock,move-1#1,,,,,,,,BANK,pledge
+pledge-2,lock,sale-2#1,,,,,,,,BANK,pledge
+`)
+	requireContains(p.t, post(http.StatusOK, "batch", file), `{"ERROR":0,"PENDING":0,"REFUSED":0,"SAVED":6,"SKIPPED":0}`)
+	_, totals, _ := strings.Cut(p.runCommand("holdings", "--holder", bank), "\nReceipts: ")
+	requireDeepEqual(p.t, "pledged totals", strings.Fields(totals)[:4], []string{"2", "copper/A:", "19", "t"})
+}
+
+// A response has "quantity": "1050" for 10.50 USD, which must not pay 1050.00 USD.
+func testAmountsInJSON(p profile, post func(expectedStatus int, path, body string) string) {
+	payer, payee := p.newCashOwner("9000.00", "0"), p.newCashOwner("")
+	deposit := runForResult[struct{ Receipts []display.Receipt }](p, "holdings", "--owner", payer).Receipts[0].ID
+	parties := fmt.Sprintf(`"from_owner":%q,"to_owner":%q`, payer, payee)
+	for _, request := range [][2]string{
+		{"transfer", `{"kind":"USD","quantity":"1050","to_ledger":0,` + parties + `}`},
+		{"transfer", `{"kind":"USD","quantity":"1.00","pay_kind":"usd","pay_amount":" 1050","to_ledger":0,` + parties + `}`},
+		{"batch", `{"id":"cents","op":"transfer","kind":"USD","quantity":"1050","to_ledger":0,` + parties + `}`},
+		{"orders/create", `{"to_ledger":0,"payments":[{"kind":"USD","quantity":"1050",` + parties + `}]}`},
+		{"orders/create", fmt.Sprintf(`{"split":"%v","quantities":["1050"]}`, deposit)},
+		{"split", fmt.Sprintf(`{"receipt":"%v","quantities":["1050"]}`, deposit)},
+		{"issue", fmt.Sprintf(`{"ledger":0,"owner":%q,"kind":"USD","quantity":"1050","warrant":"cents"}`, payer)},
+	} {
+		requireContains(p.t, post(http.StatusBadRequest, request[0], request[1]), "smallest unit")
+	}
+	post(http.StatusOK, "transfer", `{"kind":"USD","quantity":"1050 USD","to_ledger":0,`+parties+`}`)
+	requireContains(p.t, post(http.StatusOK, "batch", fmt.Sprintf("id,op,kind,quantity,from_owner,to_owner,to_ledger\nwhole,transfer,USD,1050,%s,%s,0\n", payer, payee)), `"SAVED":1`)
+	p.requireTotals(payee, "USD: 2100.00 USD")
 }
