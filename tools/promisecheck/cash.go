@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/ed25519"
 	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/client"
+	"github.com/tevora-clearing/tessera/internal/common/identity"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -48,12 +48,14 @@ type cashOrder struct {
 	record  cashRecord
 }
 
-// cashWorkload pays by quantity through both clients, whose selections compete for the same receipts.
+// cashWorkload pays by quantity through both clients and both gateways, whose selections compete for the same receipts.
 type cashWorkload struct {
 	*recorder
 	cashOwners []client.Signer
 	cashMutex  sync.Mutex
 	cashOrders []cashOrder
+	// keyedPayments are those that the gateways build.
+	keyedPayments []keyedPayment
 }
 
 func (r *recorder) startCashWorkload(loops *loopGroup, seed uint64) (*cashWorkload, error) {
@@ -63,7 +65,10 @@ func (r *recorder) startCashWorkload(loops *loopGroup, seed uint64) (*cashWorklo
 	}
 	r.writer.RefreshManifest(r.ctx)
 	for index := range cashOwnerCount {
-		_, key, _ := ed25519.GenerateKey(nil) // The default source of randomness cannot fail.
+		key, err := identity.Profile{Directory: r.profileDirectory}.CreateKey(formatCashOwnerName(index))
+		if err != nil {
+			return nil, err
+		}
 		w.cashOwners = append(w.cashOwners, client.NewSigner(key))
 		for issuer := range label.NewRangeSet(cashIssuerCount).All() {
 			w.issueCash(issuer, index)
@@ -76,6 +81,8 @@ func (r *recorder) startCashWorkload(loops *loopGroup, seed uint64) (*cashWorklo
 	for index := range cashLoopCount {
 		random, connection := rand.New(rand.NewPCG(seed+2, uint64(index))), []*client.Client{r.writer, r.reader}[index%2]
 		loops.startLoop(maxStepDelay, func() error { return w.payRandomAmounts(connection, random) })
+		keyedRandom := rand.New(rand.NewPCG(seed+3, uint64(index)))
+		loops.startLoop(maxStepDelay, func() error { return w.payWithKey(keyedRandom) })
 	}
 	return w, nil
 }
@@ -169,6 +176,13 @@ func (w *cashWorkload) recordFinalCash() {
 		semaphore <- struct{}{}
 		group.Go(func() {
 			w.submitCashOrder(w.writer, submitted, finalCallTimeout)
+			<-semaphore
+		})
+	}
+	for _, payment := range w.keyedPayments {
+		semaphore <- struct{}{}
+		group.Go(func() {
+			w.postPayment(payment, finalCallTimeout)
 			<-semaphore
 		})
 	}

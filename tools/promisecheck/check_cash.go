@@ -1,6 +1,8 @@
 package main
 
 import (
+	"strings"
+
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -17,8 +19,12 @@ func (c *checker) checkCash(calls []call) {
 			continue
 		}
 		cash := recorded.Cash
+		if recorded.IdempotencyKey != "" {
+			cash.OrderID, cash.Status = recorded.OrderID, recorded.Status
+		}
 		earlier, isDecided := statuses[cash.OrderID]
 		switch {
+		case recorded.lacksFunds():
 		case cash.Status == client.Pending:
 			c.require(!recorded.IsFinal, ruleProgress, recorded, "payment %v is still PENDING", cash.OrderID)
 		case isDecided:
@@ -40,6 +46,11 @@ func (c *checker) checkCash(calls []call) {
 			c.checkCashHoldings(recorded, balances[recorded.Cash.OwnerIndex])
 		}
 	}
+}
+
+// lacksFunds reports that a gateway has signed no order for a payment, because the payer did not have the amount.
+func (c *call) lacksFunds() bool {
+	return c.Kind == callPayment && strings.HasPrefix(c.Error, "precondition_failed:")
 }
 
 func applyPayments(balances *[cashOwnerCount]int64, payments []cashPayment) {

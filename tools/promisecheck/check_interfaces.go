@@ -38,7 +38,7 @@ func (c *checker) checkCode(recorded *call) {
 		return
 	}
 	expected := outcomeCodes[recorded.Interface][client.Saved]
-	if recorded.hasOutcome() {
+	if recorded.hasOutcome() || recorded.Kind == callPayment {
 		expected = outcomeCodes[recorded.Interface][recorded.Status]
 	} else if recorded.Interface == viaCLI && recorded.Kind != callFind && recorded.Kind != callRead &&
 		(!recorded.Unavailable.IsEmpty() || slices.ContainsFunc(recorded.Balances, balance.hasDifference)) {

@@ -82,6 +82,10 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: arguments, ExpectedOutput: "violation of payment",
 		},
 		{
+			Name: "retry_ignores_successor", File: "../../internal/clients/gateway/reselection.go", Old: "!bound.isReplayed || outcome.Status == client.Saved", New: "bound != nil",
+			TestArguments: arguments, ExpectedOutput: "violation of idempotency",
+		},
+		{
 			Name: "any_ledger_issues_cash", File: "../../proof/kinds.go", Old: "info.Code == kind && info.Issuers.Contains(ledger)", New: "true",
 			TestArguments: arguments, ExpectedOutput: "violation of cash_issuer",
 		},

@@ -145,7 +145,7 @@ func decodeResponse(content []byte, recorded *call) error {
 		if recorded.Kind == callFind {
 			recorded.Ledger = view.State.Controller
 		}
-		if recorded.Kind != callExposure || view.State.Kind == recordedKind {
+		if recorded.Kind != callExposure && recorded.Kind != callPayment || view.State.Kind == recordedKind {
 			recorded.Views = append(recorded.Views, view)
 		}
 	}
