@@ -168,6 +168,7 @@ func (s *selector) selectInputs(ctx context.Context, source *Source, choose choo
 	changedAt := time.Now()
 	for interval := minSelectionInterval; ; interval = min(interval*3/2, maxSelectionInterval) {
 		pool := s.newPool(source)
+		pool.avoidsUnavailableIssuers = listContext != ctx && !s.options.Fast
 		items, states, err := s.chooseFromParts(listContext, pool, choose)
 		if err == nil {
 			s.addInputs(items, states)
@@ -213,8 +214,8 @@ func (s *selector) chooseFromParts(ctx context.Context, pool *candidatePool, cho
 		if err != nil && !errors.Is(err, ErrTaintUnverified) { // The order's ledgers check the taint too.
 			return nil, nil, fmt.Errorf("list the %s of %v: %w", scope.filter.Kind, pool.source.Owner.PublicKey.Address(), err)
 		}
-		pool.addViews(part.Receipts)
 		pool.unavailable, pool.isComplete = part.Cursor.Unavailable, part.Next == nil
+		pool.addViews(part.Receipts)
 		items, states, err := choose(pool)
 		if err == nil || pool.isComplete {
 			return items, states, err

@@ -34,13 +34,14 @@ const (
 	excludedExpired
 	excludedNamed
 	excludedBusy
+	excludedIssuerUnavailable
 	exclusionCount
 )
 
 var exclusionTexts = [exclusionCount]string{
 	excludedSuspect: "tainted or disputed", excludedUntrusted: "outside the trusted ledgers", excludedFrozen: "frozen",
 	excludedLocked: "locked, which only its holder can select", excludedExpired: "under an expired lock",
-	excludedNamed: "named elsewhere", excludedBusy: "in an open order or not yet confirmed",
+	excludedNamed: "named elsewhere", excludedBusy: "in an open order or not yet confirmed", excludedIssuerUnavailable: "of an issuer that did not answer",
 }
 
 // candidatePool holds the listed receipts of one Source.
@@ -64,6 +65,8 @@ type candidatePool struct {
 	// busyIDs are those with excludedBusy.
 	busyIDs     []receipt.ID
 	unavailable label.Set
+	// avoidsUnavailableIssuers excludes the receipts whose order would be refused unless a ledger of unavailable returns.
+	avoidsUnavailableIssuers bool
 	// isComplete is set once the pool has the last part of the list.
 	isComplete bool
 }
@@ -165,6 +168,8 @@ func (p *candidatePool) classifyView(view *message.ReceiptView, now receipt.Time
 		return excludedNamed
 	case view.Status != message.StatusActive || !view.Confirmed || p.isReserved(state):
 		return excludedBusy
+	case p.avoidsUnavailableIssuers && state.Backing.Issuers().Intersects(p.unavailable):
+		return excludedIssuerUnavailable
 	}
 	return excludedNone
 }

@@ -293,3 +293,16 @@ func testAmountsInJSON(p profile, post func(expectedStatus int, path, body strin
 	requireContains(p.t, post(http.StatusOK, "batch", fmt.Sprintf("id,op,kind,quantity,from_owner,to_owner,to_ledger\nwhole,transfer,USD,1050,%s,%s,0\n", payer, payee)), `"SAVED":1`)
 	p.requireTotals(payee, "USD: 2100.00 USD")
 }
+
+// The smallest receipt that covers the payment is that of the issuer that is down.
+func TestSelectionAvoidsIssuerThatIsDown(t *testing.T) {
+	t.Parallel()
+	user, network := startDevnet(t, "--ledgers", "3")
+	user.runCommand("kind", "register", "USD", "--decimals", "2", "--issuer", "0,1")
+	payer, payee := user.newCashOwner("20.00", "1"), user.newCashOwner("")
+	user.runCommand(listPaymentArguments(payer, payer, "USD", "20.00")...)
+	user.runCommand("issue", "--ledger", "0", "--owner", payer, "--kind", "USD", "--quantity", "500.00", "--warrant", "large")
+	killLedger(t, network, 1)
+	paid := runForResult[display.Outcome](user, listPaymentArguments(payer, payee, "USD", "10.00")...).Receipts[0]
+	requireDeepEqual(t, "backing of the payment", fmt.Sprint(paid.Backing), fmt.Sprint(receipt.Backing{{Issuer: 0, Quantity: 1000}}))
+}
