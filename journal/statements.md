@@ -3,7 +3,7 @@
 ## Problem
 
 `holdings --as-of` and `stock` must count each receipt once, take at most 1.5 times as long with ten times the history, and cost the standard workload at most 1% of
-CPU and bytes. [The manual](../docs/statements.md) has the result. The starting point was the plan in [object storage](object-storage.md#what-statements-need).
+CPU time and written bytes. [The manual](../docs/statements.md) has the result. The starting point was the plan in [object storage](object-storage.md#what-statements-need).
 
 ## Counting once
 
@@ -23,36 +23,87 @@ The client repeats the query with the lowered times until none changes.
 A source has no event for a settlement, and an event would add about 33 bytes to each transfer. So a replay reads every block while one of its exports is open, and looks for the `SettleNotice`.
 What is still open at the cut goes to the destination as a list of order IDs.
 
+## Retirements
+
+The first version listed nothing of a retired ledger, and had three wrong answers. It called a statement complete while a retirement was interrupted before its first reclaim. It did the same
+for a time between a declaration and a retirement that stranded nothing. And it counted a void copy besides its replacement once that copy had moved.
+
+| Option for the retired ledger's part | Why not, or why |
+|---|---|
+| Ask its replicas or read its bucket | It may be destroyed, and counts as dishonest. |
+| Replay the issuers' registries | An Export has no owner's key, so this needs registry checkpoints, which double the bytes, and a new index. |
+| **Go back from the later reclaims** | The reclaim names the owner and the old ID, and the issuer's index has the last order that named that ID. It misses what moved on after the time, so the ledger is still named as missing. |
+
+A stranded share counts from the issuer's registration and not from the issuer's receipt of the Export. The latter would leave no gap, but would give the receipt to the buyer before the settlement.
+No block records the end of a retirement. So a replica scans its registry once after all seals, and remembers that it is clean. A ledger is also named if a remaining one has applied its messages after the time.
+That leaves one unnamed case: metal that a ledger had issued and held itself, between its declaration as faulty and a retirement that stranded nothing.
+
+Only a receipt with a retired ledger in its label can be void. A checkpoint therefore keeps the label's ledgers of unendorsed receipts, and a replay follows their endorsements. The client asks the issuer about those few:
+its registry if the state is unchanged, and otherwise the order's outcome. The first version read the current view of every receipt.
+
 ## Checkpoints
 
 The plan derived checkpoints from archived events. That decodes every frame once more, which we estimated at 4% of the CPU time. A replica scans its tables instead, 4,096 slots between two blocks.
 The scan spans blocks, and a replay from its first height corrects it, because a state never replaces a later version. Replicas have different checkpoints and give the same bytes.
 
-The plan's interval of ten times the state adds 10% to the bytes. The limit of 1% makes it 24 KiB of blocks per receipt. The first interval after a start is a random fraction of that,
-because a replica that restarts more often would otherwise take none. A checkpoint has the hash of its last header, since a bucket outlasts a return to old disks.
+The first interval after a start is a random fraction of the others, because a replica that restarts more often would otherwise take none. A checkpoint has the hash of its last header, since a bucket outlasts a return to old disks.
 
-## Measurements
+A checkpoint takes 38 bytes per receipt. The plan's interval of ten times the state would add 10% to the history. We first kept it below 1% of the history, with 24 KiB of blocks per receipt. The limit is on written
+bytes, which are over three times as many, so the interval is now 6 KiB. That adds 1.7% to the bucket of two ledgers. A ledger with 32 MiB of blocks per second keeps 24 KiB, and scans 1,024 slots per step.
+The machine's idle time could not serve as that signal, because a dedicated replica does not sample it.
 
-`go run ./experiments/statements -receipts N -hot-percent P -rate 3000 -seconds S` runs two ledgers on SeaweedFS with 30 ms added to each request, and restarts all replicas before each statement.
-Each figure is the median of five times in one run, on 8 cores of an overloaded machine that also ran other tests. Runs were not alternated, so ratios are rough.
+**Cost.** `measure -ledgers 10 -receipts 100000 steady:rate=10000,seconds=45` ran on 8 cores, alternating with a build that has neither checkpoints nor the new index keys.
 
-| Receipts | Statement | Short history | Ten times as long | Ratio |
+| Per transfer | Without | With | Means |
+|---|---|---|---|
+| CPU, µs | 456; 461; 467 | 452; 462; 476 | +0.4% |
+| Written bytes | 7,180; 7,221; 7,344 | 7,372; 7,302; 7,216 | +0.7% |
+| Bytes of checkpoint files | | 35; 25; 32 | 0.4% of the written ones |
+| Memory of all processes, GiB | 5.17; 5.14; 5.14 | 5.19; 5.28; 5.10 | +0.8% |
+| p99, ms | 246; 252; 213 | 213; 496; 221 | |
+
+These differences are within the noise. The files and a profile are more exact: checkpoints and index keys were 0.44 s of 137 s of CPU time in 24 replicas, or 0.3%. We did not find the cause of the one p99 of 496 ms.
+At 300,000 transfers/s the busiest ledger has the long interval, which we estimate at under 0.2% of its CPU time and bytes, but did not measure.
+
+## Time against history
+
+[Performance](../docs/performance.md#statements) has the command and the final figures. The experiment waits at seven points of the load until no order is open, and compares the statements of those times with its own replay of the trace.
+All were equal. Each figure below is the median of those seven, for 140,000 receipts. These binaries were `c4d7dd25` with the steps below, because the bucket's table names changed meanwhile.
+The runs with 400,000 receipts used `27452233`.
+
+| Step | Largest owner, s | | Ratio | Median owner's ratio |
 |---|---|---|---|---|
-| 2,000, all hot; 90,000 and 900,000 transfers | Stock | 364 ms | 354 ms | 1.0 |
-| | Median owner | 417 ms | 511 ms | 1.2 |
-| | Largest owner, 410 receipts | 426 ms | 728 ms | **1.7** |
-| 200,000, 2% hot; 45,000 and 450,000 transfers | Stock | 601 ms | 687 ms | 1.1 |
-| | Median owner | 423 ms | 498 ms | 1.2 |
-| | Largest owner, 41,700 receipts | 1.08 s | 2.41 s | **2.2** |
+| | 0.7 million transfers | 7 million | | |
+| Interval of 6 KiB | 3.0; 3.4 | not run | | |
+| Read-ahead across files | 2.0; 1.8 | 3.6 | 2.0 | 1.5 |
+| The two replicas with the latest checkpoints | 2.1 | 2.8 | 1.3 | 1.2 |
 
-Without the restarts, the ratios were worse, because a short history fits in the caches. For 2,000 receipts and 120,000 against 1.2 million transfers they were 1.5, 3.2 and 1.9.
-For 200,000 receipts, with times from the whole load, they were 1.5, 2.4 and 8.4 (0.65 s against 5.4 s).
+With the interval of 24 KiB, on an overloaded machine and with up to 0.9 million transfers, the largest owner's ratios were 1.7 and 2.2 with cold caches, and up to 8.4 with warm ones. We did not repeat the warm runs.
 
-**The target is missed for an owner who trades in most blocks.** With 200,000 receipts both histories are shorter than one interval, so that owner's statement decodes and verifies all of them, and its time is linear until the
-interval is reached. The same holds for 5 and 50 million transfers on millions of receipts, which we did not run. Reading and verifying blocks is 48% of a replica's CPU time during such a statement.
-Checkpoints of only the changed receipts would not fit either: if a fifth of the transfers touch a cold receipt, they take about 2% of the bytes. A shorter interval, or a replay on several cores, remains.
+We had guessed that decoding was the limit. A replay used 0.8 s of CPU time in 3.4 s, and waited for the bucket otherwise. It listed the bucket for each file, looked one file ahead, and filled the prefetch slots
+with blocks of the same frame. Its requests fell from up to 2,100 to about 400. The choice of replicas costs a round trip, and so gains nothing on the short history.
+Asking all four replicas at once gives the same distance, but doubles the work.
 
-A client asked the third and fourth replica after 400 ms, so all four replayed. It now waits 8 s. The largest owner's requests fell from 1,112 to 771, but its time did not: 1.84 s before and 2.41 s after, with ranges of 1.4 to 4.6 s and 1.3 to 5.3 s.
+**The target is missed while the history is shorter than about four transfers per live receipt.** Both statements then replay from the first block, or nearly. That is the case for 5 and 50 million transfers on 20 million receipts.
+A large owner's new receipts are in every frame, so no index helps. Checkpoints of only the changed receipts would, but a quarter of the transfers move a cold receipt, and we estimate them at 1% of the written bytes
+on top of the full ones, with work in each transfer's path. We did not build them. Decoding on several cores would shorten both times, and leave the ratio.
 
-**Cost.** With 2,000 receipts, checkpoints were 0.49% to 0.62% of the bucket's bytes in five runs, and 1.03% in one of 20 s, of which little had been uploaded. In a profile of one replica over 100 s they had
-one sample of 1,133, and the new index keys had none. We ran no alternating comparison on the standard workload, where we estimate 0.9% of the bytes.
+## Long statements
+
+A replay holds 262,144 receipts. Beyond that it lowers the end of its range of IDs, and the next range takes another replay. That is quadratic, but needs no temporary file. A page starts at an ID and ends
+by its size, so that replicas with different ranges give the same bytes. Cursors over HTTP would repeat all ledgers' replays for each page, so the gateway streams one response.
+
+A certificate's budget is charged after a query, so a long replay would have blocked all archive queries of a gateway for several times its duration. Replays have their own slots instead, and pause under load.
+
+An owner with 2 million receipts at one ledger, and no checkpoint, got its CSV through a gateway while three ledgers saved 3,000 transfers/s on the same 8 cores:
+
+| | Without pauses below the busy threshold | With pauses in proportion to the load |
+|---|---|---|
+| Time, s | 33; 34 | 40; 50 |
+| Peak memory of the two replaying replicas, MiB, from 440 to 600 | 773 to 827 | 722 to 814 |
+| Peak memory of the gateway, MiB | 601; 606 | 86; 96 with `GOMEMLIMIT=256MiB` |
+| Transfer p99 alone, ms | 137; 131 | 166; 209 |
+| With the statement | 150; **500** | 182; **737** |
+
+The gateway's 600 MiB are its collector's headroom. Each second run overwrote a CSV file of 300 MB on the replicas' disk, which we take for the cause of its p99. With the output discarded, and with the pauses,
+p99 was 203 and 176 ms with a statement, and 188, 168, 172 and 225 ms without. So these runs show no gain from the pauses.
