@@ -27,6 +27,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/eventloop"
 	"github.com/tevora-clearing/tessera/internal/replica/execution"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
+	"github.com/tevora-clearing/tessera/internal/replica/offheap"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
 	"github.com/tevora-clearing/tessera/internal/replica/workers"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
@@ -42,6 +43,9 @@ var (
 
 // checkpointPeriod is the number of blocks between two checkpoints of the busiest ledger at 300,000 transfers/s.
 const checkpointPeriod = 80
+
+// hugeHeapBytes covers the recording too. A replica also has huge pages.
+const hugeHeapBytes = 4 << 30
 
 type recordedPayload struct {
 	Time    receipt.Timestamp
@@ -60,6 +64,7 @@ type unusedHost struct{ eventloop.Host }
 // channels, event trees, checkpoints and cold files. It reports the elapsed and the CPU time of ExecuteBlock per message
 // or request. The CPU time includes that of -background-tasks. It needs -benchtime 1x. In a CPU profile, the measured samples have the label stage=execute.
 func BenchmarkEngine(b *testing.B) {
+	offheap.AdviseHugeHeap(hugeHeapBytes)
 	policies := slices.Repeat([]proof.Policies{{RequireConfirmed: true}}, *benchmarkLedgerCount)
 	payloads, genesis := loadRecording(b, policies), newManifest(policies)
 	loop := eventloop.New(proof.ReplicaID{}, new(workerHost), nil, clock.Reading{})

@@ -109,6 +109,25 @@ func TestLargeOrdersInPartitionsDoNotStarveAnEarlierRead(t *testing.T) {
 	}
 }
 
+// One round of partitions runs the messages and the requests, but another ledger must not use up the budget of the latter.
+func TestMessagesInPartitionsDoNotStarveRequests(t *testing.T) {
+	const source, destination, orderCount = 0, 1, 120
+	n := newBudgetedNetwork(t, 2)
+	n.usePartitions()
+	counts, sale := n.countEvents(), n.buildTransfers(source, n.issueStates(destination, 1)...)
+	n.submitLargeSplits(destination, n.issueStates(source, orderCount))
+	read := &message.Request{Kind: message.RequestRead, ReceiptIDs: []receipt.ID{{1}}}
+	readID := n.addressRequest(destination, read)
+	n.deliverInOneBlock(destination, []label.LedgerID{source}, read, sale.request)
+	target := n.nodes[destination]
+	if counts[message.EventSettled] == orderCount || target.ParallelInputCount == 0 {
+		t.Fatalf("%d orders have settled, %d inputs in partitions, expected that these exceed the budget", counts[message.EventSettled], target.ParallelInputCount)
+	}
+	if target.FindRequestHeight(readID) == 0 || target.FindRequestHeight(sale.id) == 0 {
+		t.Error("the block has deferred a request, expected none")
+	}
+}
+
 func TestParkedChainAppliesInBoundedBlocks(t *testing.T) {
 	const issuer, source, holder, orderCount = 0, 1, 2, 130
 	n := newBudgetedNetwork(t, 3)

@@ -10,8 +10,8 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 )
 
-// deliverInOneBlock applies the queued messages of senders, in that order.
-func (n *network) deliverInOneBlock(receiver label.LedgerID, senders []label.LedgerID) {
+// deliverInOneBlock applies the queued messages of senders, in that order, and requests.
+func (n *network) deliverInOneBlock(receiver label.LedgerID, senders []label.LedgerID, requests ...*message.Request) {
 	var batches []ledger.PreparedBatch
 	for _, sender := range senders {
 		batch := ledger.PreparedBatch{Sender: sender, SendTime: n.now, SenderHeight: n.nodes[sender].height}
@@ -21,7 +21,7 @@ func (n *network) deliverInOneBlock(receiver label.LedgerID, senders []label.Led
 		batches, n.queues[route{sender, receiver}] = append(batches, batch), nil
 	}
 	n.nodes[receiver].PrepareBatches(batches)
-	n.executeBlock(receiver, nil, batches)
+	n.executeBlock(receiver, n.prepareRequests(receiver, requests), batches)
 }
 
 func TestConfirmExportsInTheBlockOfTheirExport(t *testing.T) {

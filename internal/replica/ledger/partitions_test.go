@@ -77,11 +77,15 @@ func TestPartitionsSettleDependentOrdersOnAnyThreads(t *testing.T) {
 
 // executeRequests runs one block of ledger id.
 func (n *network) executeRequests(id label.LedgerID, requests ...*message.Request) {
+	n.deliverInOneBlock(id, nil, requests...)
+}
+
+func (n *network) prepareRequests(id label.LedgerID, requests []*message.Request) []ledger.PreparedRequest {
 	var encoded [][]byte
 	for _, request := range requests {
 		encoded = append(encoded, request.AppendTo(nil))
 	}
-	n.executeBlock(id, n.nodes[id].PrepareRequests(encoded, true), nil)
+	return n.nodes[id].PrepareRequests(encoded, true)
 }
 
 func (n *network) buildTransfers(destination label.LedgerID, states ...receipt.State) *testOrder {
@@ -148,6 +152,22 @@ func TestPartitionsSpendAnOutputOfTheSameBlock(t *testing.T) {
 	n.executeRequests(0, merge.request, sale.request)
 	if _, decided := n.nodes[0].FindDecision(sale.id); decided != state.DecisionExported {
 		t.Errorf("the decision on the sale of the merged receipt is %v, expected it to be exported", decided)
+	}
+}
+
+// The arrival of a basket and the sale of one of its receipts have different partitions, and the sale's is the earlier one.
+func TestPartitionsSpendAnArrivalOfTheSameBlock(t *testing.T) {
+	for arrivalCount := 1; arrivalCount <= 2; arrivalCount++ {
+		n := newNetwork(t, make([]proof.Policies, 2), label.Set{}, 0)
+		n.usePartitions()
+		states := n.issueStates(0, arrivalCount)
+		n.runOrder(n.buildTransfers(0, n.issueStates(1, 1)...)) // The channel's first Export sets a timer, in the serial phase.
+		n.blocked[route{0, 1}] = true
+		sale := n.buildTransfers(0, n.runOrder(n.buildTransfers(1, states...))[0])
+		n.deliverInOneBlock(1, []label.LedgerID{0}, sale.request)
+		if _, decided := n.nodes[1].FindDecision(sale.id); decided != state.DecisionExported {
+			t.Errorf("the decision on the sale of one of %d arriving receipts is %v, expected it to be exported", arrivalCount, decided)
+		}
 	}
 }
 

@@ -170,6 +170,7 @@ func TestPlantedPartitionBugs(t *testing.T) {
 		{"stale_reads_stay", "TestPartitionsExportOne", "exported twice|" + unsound, "schedule.go", "p.discardStaleSteps()", "_ = p"},
 		{"order_overtakes_fault", "TestPartitionsDoNotOvertake", "expected a refusal", "schedule.go", "cmp.Or(bytes.IndexByte(routes, routeBarrier)+1, len(routes))", "cmp.Or(0, len(routes))"},
 		{"partitions_exceed_their_budget", "TestLargeOrdersInPartitions", "expected neither|a block emits", "schedule.go", "partitionBudgetPercent = 75", "partitionBudgetPercent = 200"},
+		{"messages_use_the_budget_of_requests", "TestMessagesInPartitions", "deferred a request", "inputs.go", "return block.RequestPhase", "return block.MessagePhase"},
 		{"discarded_step_keeps_its_output", "TestRandomSchedules$", "--- FAIL", "partition.go", "p.output.truncate(mark.output)", ""},
 		{"partition_rejects_dependent_request", "TestPartitionsSpendAnOutput", "expected it to be exported", "block/decisions.go", "decided == state.DecisionRejected", "false"},
 	})
