@@ -151,9 +151,9 @@ func prefetchValueForWrite[T any](value *T) {
 	cpucache.PrefetchRangeForWrite(unsafe.Pointer(value), unsafe.Sizeof(*value))
 }
 
-// prefetchBuckets loads the first bucket of probe and the cache line after it.
+// prefetchBuckets loads only the first bucket of probe. Few lookups need the next, and the number of pending loads limits the speed.
 func (x *hashIndex) prefetchBuckets(probe indexEntry) {
-	cpucache.PrefetchRange(unsafe.Pointer(x.getSegment(probe).getBucket(probe, 0)), 2*unsafe.Sizeof(bucket{}))
+	cpucache.PrefetchRange(unsafe.Pointer(x.getSegment(probe).getBucket(probe, 0)), 1)
 }
 
 // PrefetchAhead keeps a sequential reader of values supplied, which is about to consume count of them.
