@@ -163,7 +163,8 @@ func loadRecording(b *testing.B, policies []proof.Policies) (payloads []recorded
 			err = gob.NewDecoder(reader).Decode(&payloads[len(payloads)-1])
 		}
 	}
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		b.Fatal(err)
 	}
 	return payloads
