@@ -25,3 +25,5 @@ That channel has about 15% of the deliveries, so its messages waited six times a
 | **Turns in the first quarter, and then arrival** | In the same test, 15 and 14 blocks. |
 | Larger blocks | Not built. Every sale would wait for several blocks of 170 ms, and not only the late ones. |
 | Deliveries before requests | Not built. A sale passes the busiest ledger once as a request, so its wait would only move there. |
+
+The next long run had a p99 of 803 ms, but also other machines and cheaper replicas, so the gain of this change on a cluster is not isolated.

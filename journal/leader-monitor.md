@@ -117,3 +117,19 @@ The busy scenarios had a fixed interval of 50 ms. They now also run with the def
   A killed leader cannot cause this, which is why the fault runs never showed it.
 - **A shared stall that ended up to 100 ms after a deadline changed the view.** The probe of the disk begins 100 ms early, and only its lateness beyond the deadline counted as a stall. That was 3 of 140 stalls between
   0.3 and 1.7 s, and is now none. We found it while looking for the cause of another failure, which was in the test: its stall lasted twice as long at replicas with two syncs.
+
+## The comparison on real processes
+
+Two ledgers ran at 28,000/s on 8 cores, and the busiest leader ran for 35% of the time from about second 6.5. In three alternating pairs, it was replaced between seconds 10 and 12 at `c2ea3af0`, and is now replaced between 8 and 10.
+At 32,000/s, with the cores nearly full, one run took about 4 s, and p99 stayed near 2 s for the rest of the fault. Eighteen loads that saturated 32 cores had no view change.
+
+In 10 minutes at 300,000/s on a cluster, the busiest leader's execute stage took 0.8 to 1.1 times as long as those of followers on equal machines. So 1.5 has a margin. There were 14 view changes, none because of a link:
+
+| Reason | Changes | The leader's machine |
+|---|---|---|
+| `silent_leader` | 7 | Five waited for their disk. The other two were on one machine, in the same second. |
+| `slow_rounds` | 4 | Two waited for their disk, and one lost 4.4 cores. The samples show no cause for the fourth. |
+| `slow_execution` | 3 | Two lost 2.3 and 3.4 cores. The third led the busiest ledger, and its execute stage was 85 to 98% busy, against about 55% at two followers. |
+
+The first of the busiest ledger's two changes followed a stall of its leader's disk of about 1 s, and p99 was above 1 s for 4 s. The second cost two seconds with a p99 of 1.3 s.
+The first successor was no slower at that moment, but became the slowest replica later. For 30 s only one follower was 1.5 times as fast, so it was kept until a second one was.

@@ -124,3 +124,21 @@ Rejected by reasoning: an interval that is a multiple of the commit's duration, 
 
 **What went wrong.** More blocks per second made a simulated follower miss its time limit for catching up on links of 2 MB/s. It buffered only 128 heights, so it dropped live proposals and fetched them again, and a third copy of each slow response
 came over the leader's link. It now buffers 512, and spares the leader while both followers are answering. The catch-up takes 4.3 s instead of over 8, and fetches 17 MB instead of 30.
+
+## A lower limit at saturation
+
+Near saturation, one machine has a p50 of about half a second, and a sale's four intervals of up to 250 ms looked like the cause. One lower limit for every network would also have removed the special case for over 40 peers,
+whose interval stretches only up to 110 ms. `experiments/pacing/interval-limit.patch` applies such a limit, times the weight if that is below 1.
+
+Six networks on 32 cores without IFMA, with 3 million receipts, each ran three loads of 10 s with the limits in a rotating order. Three were offered 75,000/s, and three 90,000.
+
+| Limit | p99 at 75,000/s, ms | At 90,000/s | Median p50, ms | Median µs per transfer |
+|---|---|---|---|---|
+| **250 ms** | 1,393; 926; 819 | 1,032; 1,024; 1,409 | 573 | 375 |
+| 150 ms | 1,311; 1,065; 1,180 | 1,294; 975; 1,802 | 647 | 407 |
+| 110 ms | 1,016; 1,212; 1,212 | 1,802; 2,015; 999 | 602 | 419 |
+
+**The guess was wrong.** The machine had 23 to 27 busy cores, so shorter intervals only turned the wait for a block into a wait for a core, at 9 to 12% more CPU time. The limit and the special case stay.
+
+The weight could absorb that case, if it used the number of active peers instead of the deliveries. By a model, that gives 200 ledgers about the 85 ms that they had. We did not build it: only a cluster carries
+200 ledgers, and their CPU time has little margin to its target.
