@@ -78,3 +78,65 @@ That rate therefore needs two blocks in progress, with every other step off the 
 - **Raw system calls for the log** would leave the runtime's monitor thread asleep, which takes 15 to 25 µs. A replica on one thread could then not report a stuck disk
   on `/ready`, so this was not built.
 - **One round when all four answer** needs a new kind of certificate, because a liar could otherwise make one from three of those votes. `b3ceb6e` could not verify it.
+
+## The leader checks the least
+
+At 300,000 transfers/s without IFMA, [the busiest leader's machine was full](cluster-rate.md#after-the-work-on-cost). In 8 s it verified each of about 1.06 million signatures once, in 9.9 of its 41 core-seconds.
+Half were those of requests, at their admission. The other half were in messages from other ledgers, which it checks as the issuer. Its followers had 1.3 cores more to spare.
+
+We first took a follower's counter of votes with a partial lock for the leader's, and concluded that partial checks had collapsed. A follower that is behind commits without a vote, so its counter is lower.
+**The leader had a partial lock for 89 to 100% of its blocks in each period of 40 s**, and for 70% in the profiled 8 s. There each follower spent 5.2 to 6.2 core-seconds on signatures, instead of 3.1.
+So a signature was normally checked twice, which is the minimum, but the work was badly divided, and most so when a follower was slow.
+
+The table has the share of signatures that each replica checks, as requests; messages.
+
+| | Leader before | Leader now | Follower before | Follower now |
+|---|---|---|---|---|
+| With a partial lock | 1; 1 | 1; 0 | 1/3; 1/3 | 1/3; 2/3 |
+| Without one | 1; 1 | 1; 0 | 1; 1 | 2/3; 1 |
+
+- **Two followers check each message's signatures.** A partial lock has all three followers, so one honest check remains.
+- **Without a partial lock, the leader votes last.** Its certificate needs two followers' votes anyway, and one of those is honest. If they are for its result, its assumption was right.
+- **An ordinary prepare omits a third of the requests.** Each follower omits another third, so any quorum has two checks of each.
+
+Three rules had let load end the partial checks, and were changed:
+
+- The timeout ran while the block waited for the execute stage, when an earlier lock gains nothing.
+- Failures were counted as the distance from the last partial lock's height, so a full window counted as failures.
+- After four failures, followers sent no partial prepare until the next 16th height. For a large block they now always send one first.
+
+The random schedules had a liar that equivocated but checked its parts honestly. It now skips its checks, and the schedules then fail if only one follower checks a message.
+
+### A slow follower set the rate
+
+At 500,000/s offered on a cluster with IFMA, the host took 1.1 to 1.7 cores from one follower of the busiest ledger. Its execute stage was then about 93% busy, and the others' mostly 65 to 75%. Nearly every block had a partial lock.
+That follower accepted each proposal only when its window had room, and was late by less than the 130 ms that the others waited for a block of 3 MB. **Our suspension of the timeout had made that wait longer.**
+
+A follower that has executed a block and has idle CPU time now waits only 4 ms and a sixth of the block interval. The others have had the time of its own execution, and a missing partial lock now costs little.
+
+### Measurements
+
+32 cores without IFMA, 2 ledgers, 600,000 receipts, 9 s per row. `c2ea3af0` alternated three times with itself plus these changes and the [floating-point limbs](signatures.md#floating-point-limbs-without-ifma).
+Both builds were patched to treat the machine as dedicated, and each replica of the busier ledger had 4 cores of its own. The cores in use are over 5 s, and the followers' are their mean.
+
+| Case | Version | Leader's cores | Followers' cores | All CPU time per transfer, µs | p99, ms |
+|---|---|---|---|---|---|
+| 40,000/s | Before | 1.01; 0.99; 0.91 | 0.80; 0.74; 0.69 | 222; 190; 193 | 324; 219; 221 |
+| | After | 0.75; 0.86; 0.85 | 0.70; 0.77; 0.78 | 184; 188; 193 | 225; 207; 215 |
+| 40,000/s, one follower paused | Before | 1.03; 1.03; 0.95 | 0.94; 0.99; 0.95 | 193; 195; 190 | 248; 270; 233 |
+| | After | 0.91; 0.88; 0.98 | 0.92; 0.87; 0.92 | 171; 180; 190 | 258; 254; 250 |
+| 52,000/s, one follower on 2 cores | Before | 1.25; 1.27; 1.29 | 0.97; 0.98; 1.02 | 192; 193; 197 | 270; 270; 266 |
+| | After | 1.08; 1.11; 1.16 | 0.94; 1.00; 1.01 | 178; 192; 191 | 221; 274; 240 |
+
+The leader's median fell by 12 to 14%, and the followers' changed by -3 to +4%. The total differs by about its spread. **The last case was meant to saturate the slow follower and did not,** so it does not test the shorter wait.
+The changes to consensus were not timed separately. The profile predicts 11% at the leader for them, and 2% for the limbs.
+
+### Not built
+
+| Design | Estimated gain, of the leader's 41 core-seconds | Why not |
+|---|---|---|
+| No check at admission; two followers check each request | 3.7, for 1.2 at each follower | One invalid signature would cost a view change. To prevent that, execution must drop such a request, replay must verify requests, and the pool must keep a forged copy from displacing the real one. |
+| Followers relay thirds of each proposal | 2.5, nearly all in the cluster's tunnel, for 0.8 at each follower | One slow follower would delay every block. |
+| A certificate's other signers send the deliveries | 0.9 | A lying signer could delay each of them until its retransmission. |
+
+The rest of intake and output is flat in that profile: decoding of messages 1.7, socket writes with TLS 1.1, checks of deliveries 0.9, decoding of requests 0.5, and 0.1 to 0.2 each for gRPC, the pool and the watches.
