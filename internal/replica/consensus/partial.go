@@ -43,6 +43,7 @@ const (
 	idleIntervalDivisor     = 6
 	busyIntervalDivisor     = 2
 	maxPartialBlockInterval = 300 * time.Millisecond
+	noPartialDeadline       = time.Duration(math.MaxInt64)
 )
 
 // PartSet has one bit for each part of a block.
@@ -124,21 +125,27 @@ func (c *Core) advancePartialCheck(s *slot) {
 		c.checkParts(block, ownParts, func() { check.validParts = ownParts })
 	default:
 		c.sendPrepare(s, true)
-		check.isPartial, check.partialDeadline = c.expectsPartialLock(block), c.timers.elapsed+c.computePartialTimeout(block)
+		check.isPartial, check.partialDeadline = c.expectsPartialLock(block), c.timers.elapsed+c.computePartialTimeout(block, false)
 	}
 }
 
-func (c *Core) computePartialTimeout(block *Block) time.Duration {
-	divisor := time.Duration(busyIntervalDivisor)
-	if c.application.HasIdleCPU() {
-		divisor = idleIntervalDivisor
+// computePartialTimeout omits the processing time once the execute stage has finished block and CPU time is idle.
+// The other followers have had that time, and a longer wait would let the slowest one set the ledger's rate.
+func (c *Core) computePartialTimeout(block *Block, isExecuted bool) time.Duration {
+	processingTime, interval := time.Duration(len(block.Payload))*partialTimeoutPerByte, min(c.monitor.blockInterval, maxPartialBlockInterval)
+	switch {
+	case !c.application.HasIdleCPU():
+		return minPartialTimeout + processingTime + interval/busyIntervalDivisor
+	case isExecuted:
+		return minPartialTimeout + interval/idleIntervalDivisor
+	default:
+		return minPartialTimeout + processingTime + interval/idleIntervalDivisor
 	}
-	return minPartialTimeout + time.Duration(len(block.Payload))*partialTimeoutPerByte + min(c.monitor.blockInterval, maxPartialBlockInterval)/divisor
 }
 
 // getPartialDeadline returns when a follower next stops waiting for a partial lock.
 func (c *Core) getPartialDeadline() time.Duration {
-	deadline := time.Duration(math.MaxInt64)
+	deadline := noPartialDeadline
 	for _, s := range c.listUnlockedSlots() {
 		if s.check.isPartial && c.hasSigned(&s.partialPrepares) {
 			deadline = min(deadline, s.check.partialDeadline)
@@ -147,14 +154,16 @@ func (c *Core) getPartialDeadline() time.Duration {
 	return deadline
 }
 
-// expirePartialChecks restarts the timeout of a block that waits for the execute stage. An earlier
+// expirePartialChecks suspends the timeout of a block that waits for the execute stage. An earlier
 // lock would not advance its vote, and the remaining checks would take CPU time from that stage.
 func (c *Core) expirePartialChecks() {
 	for _, s := range c.listUnlockedSlots() {
 		switch {
 		case !s.check.isPartial || !c.hasSigned(&s.partialPrepares):
 		case c.stages[eventloop.ExecuteStage].isBusy() && s.block.Height > c.getExecutedHeight():
-			s.check.partialDeadline = c.timers.elapsed + c.computePartialTimeout(s.block)
+			s.check.partialDeadline = noPartialDeadline
+		case s.check.partialDeadline == noPartialDeadline:
+			s.check.partialDeadline = c.timers.elapsed + c.computePartialTimeout(s.block, s.block.Height <= c.getExecutedHeight())
 		case c.timers.elapsed >= s.check.partialDeadline:
 			s.check.isPartial = false
 			c.counters.PartialPrepareTimeouts++

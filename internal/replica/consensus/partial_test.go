@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -98,5 +99,25 @@ func TestLeaderChecksMessagesEarlyAfterAForgery(t *testing.T) {
 	}
 	if count := c.nodes[0].core.counters.InvalidSignatures; count != 0 {
 		t.Errorf("InvalidSignatures is %d after honest votes for another result, expected 0", count)
+	}
+}
+
+func TestIdleFollowerWaitsBrieflyAfterExecution(t *testing.T) {
+	for hasIdleCPU, expectedCount := range map[bool]uint64{false: 0, true: 1} {
+		c := newClusterWithOptions(t, stagedPartialOptions)
+		c.runFor(0, deliverAll)
+		c.nodes[0].application.addInput(strings.Repeat("x", 2<<20), c.now)
+		c.nodes[0].tick()
+		follower := c.nodes[1]
+		follower.application.hasIdleCPU = hasIdleCPU
+		deliverQueued[*Proposal](c, follower)
+		for _, stage := range []eventloop.Stage{eventloop.CheckStage, eventloop.CheckStage, eventloop.ExecuteStage} {
+			follower.endTaskOf(stage)
+		}
+		c.advanceTime(2 * minPartialTimeout)
+		follower.tick()
+		if count := follower.core.counters.PartialPrepareTimeouts; count != expectedCount {
+			t.Errorf("PartialPrepareTimeouts is %d with hasIdleCPU %t, expected %d", count, hasIdleCPU, expectedCount)
+		}
 	}
 }
