@@ -94,6 +94,7 @@ Each entry has one design decision or measurement: the problem, the options with
 
 - [How the log reaches the disk](log-sync.md)
 - [The bytes and CPU time of the log and its compaction](log-bytes.md)
+- [Storage on a saturated machine](storage-at-saturation.md)
 - [Repairing a damaged log](log-repair.md)
 - [Why p99 grew within a run: the disk's write bandwidth](write-bandwidth.md)
 - [The tail at the peak: steal time and a congested disk](disk-congestion.md)
