@@ -133,3 +133,17 @@ In 10 minutes at 300,000/s on a cluster, the busiest leader's execute stage took
 
 The first of the busiest ledger's two changes followed a stall of its leader's disk of about 1 s, and p99 was above 1 s for 4 s. The second cost two seconds with a p99 of 1.3 s.
 The first successor was no slower at that moment, but became the slowest replica later. For 30 s only one follower was 1.5 times as fast, so it was kept until a second one was.
+
+## One slow link while a replica is away
+
+At 260,000/s on a cluster, a paused leader was replaced in 0.6 s, but p99 took 33 s to return below 1 s. The link from its successor to one follower carried 24 to 39 MB/s, and the ledger needed 42. The successor's other links carried 53.
+Each quorum needed that follower until the paused replica had caught up, so all stages were less than half busy. The other follower suspected the leader after 2.7 s, alone.
+The one behind the slow link could not: its rounds begin when a proposal has arrived, and it allows that a second per MiB, because all links may be that slow.
+
+| Option | Result in `TestSlowLinkToANeededFollower` |
+|---|---|
+| Followers compare their round trips to the leader | Built first, and no change. The link is idle between blocks, so the samples were 204, 191 and 6 ms. |
+| One follower's suspicion is enough while another is absent | It changes the view for a follower's slow disk, which no leader can help. |
+| **The needed follower confirms it, unless its own work explains the delay** | The view changes 1.2 s after the link has slowed. It does not for that disk, for equally slow links, or while all four replicas vote. |
+
+The view still changes without a gain if all links to that follower are slow, as often as the backoff permits. The backlog of the first 3 s remains, so we expect 6 to 10 s at that rate, not 5.

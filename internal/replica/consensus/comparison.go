@@ -50,6 +50,11 @@ type peerSpeed struct {
 	leadingView  uint64
 }
 
+// isAbsent reports whether the peer takes no part in a quorum.
+func (p *peer) isAbsent() bool {
+	return p.speed.isSilent && p.speed.receivedBytes == 0 || p.isLagging || p.isDisconnected
+}
+
 // GetExecutionTime returns the total time in which the execute stage has had a task.
 func (c *Core) GetExecutionTime() time.Duration { return c.timers.executionTime }
 

@@ -30,6 +30,8 @@ const (
 	minSlowRoundCount = 5
 	verySlowDelay     = 300 * time.Millisecond
 
+	unmeasuredWorkTime = time.Second
+
 	// Each timeout doubles the ping timeout and slowPeriod for suspicionBackoffDuration.
 	maxSuspicionBackoffCount = 4
 	suspicionBackoffDuration = 20 * time.Second
@@ -57,6 +59,9 @@ type leaderMonitor struct {
 
 	// slowTime rises with each slow round, and falls twice as fast with each other one.
 	slowTime time.Duration
+	// roundDelay is that of the last round. workTime is a decaying maximum of this replica's part
+	// in a round while a follower is absent, and starts at unmeasuredWorkTime.
+	roundDelay, workTime time.Duration
 	// wasBusy says whether the ledger was busy when slowTime was last 0.
 	wasBusy bool
 	// suspicions holds the last one of each replica, this one included.
@@ -110,6 +115,10 @@ func (c *Core) monitorRound(s *slot, interval time.Duration) {
 	// The leader needs only the two fastest followers, so at most one follower waits for another.
 	// The leader may take as long again as this replica did.
 	delay := c.timers.elapsed - s.startedAt - 2*s.workTime
+	m.roundDelay, m.workTime = delay, max(s.workTime, m.workTime*3/4)
+	if _, isMeasured := c.findOnlyOtherFollower(); !isMeasured {
+		m.workTime = unmeasuredWorkTime
+	}
 	allowedDelay := minRoundDelay + roundTripMultiple*m.roundTrip
 	isSlow := delay > allowedDelay
 	// workTime is measured only from the second slow round on, so a small first delay may be own work.

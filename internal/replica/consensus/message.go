@@ -242,13 +242,21 @@ func (s *Status) Decode(reader *codec.Reader) {
 }
 
 // Suspicion says that the leader of View is silent or slow. Unlike a timeout, it expires.
-type Suspicion struct{ View uint64 }
+type Suspicion struct {
+	View uint64
+	// Delay is how much longer a round has taken than the sender's own work explains, or 0.
+	Delay time.Duration
+}
 
 // AppendTo appends the canonical encoding of s.
-func (s *Suspicion) AppendTo(buffer []byte) []byte { return binary.AppendUvarint(buffer, s.View) }
+func (s *Suspicion) AppendTo(buffer []byte) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, s.View), uint64(s.Delay))
+}
 
 // Decode reads s from reader.
-func (s *Suspicion) Decode(reader *codec.Reader) { s.View = reader.ReadUvarint() }
+func (s *Suspicion) Decode(reader *codec.Reader) {
+	s.View, s.Delay = reader.ReadUvarint(), time.Duration(reader.ReadUvarint())
+}
 
 // NonceRequest asks for a block that contains the nonce of replica Origin.
 type NonceRequest struct {

@@ -66,4 +66,7 @@ func (c *Core) recordProgress(block *Block, interval time.Duration, progress Pro
 // measureWork makes the rest of the current call count as timers.workTime.
 func (c *Core) measureWork() { c.timers.isWorking = c.needsWorkTime() }
 
-func (c *Core) needsWorkTime() bool { return c.pace.hasBacklog || c.monitor.slowTime > 0 }
+func (c *Core) needsWorkTime() bool {
+	_, isNeededFollower := c.findOnlyOtherFollower()
+	return c.pace.hasBacklog || c.monitor.slowTime > 0 || isNeededFollower
+}

@@ -29,7 +29,7 @@ type OwnSuspicion struct {
 }
 
 type recordedSuspicion struct {
-	view   uint64
+	Suspicion
 	expiry time.Duration
 }
 
@@ -47,25 +47,48 @@ func (c *Core) suspectLeader(reason suspicionReason, ratio float64) {
 	} else {
 		c.counters.SlowLeaderSuspicions++
 	}
-	if previous := m.suspicions[c.index]; previous.expiry == 0 || previous.view != c.state.View || previous.expiry+suspicionLifetime < c.timers.elapsed {
+	if previous := m.suspicions[c.index]; previous.expiry == 0 || previous.View != c.state.View || previous.expiry+suspicionLifetime < c.timers.elapsed {
 		m.newSuspicion = &OwnSuspicion{c.state.View, string(reason), ratio}
 	}
 	suspicion := &Suspicion{View: c.state.View}
+	if reason == slowRounds {
+		suspicion.Delay = m.roundDelay
+	}
 	c.handleSuspicion(c.index, suspicion)
 	c.broadcastMessage(suspicion)
 }
 
 func (c *Core) handleSuspicion(from uint8, suspicion *Suspicion) {
-	c.monitor.suspicions[from] = recordedSuspicion{suspicion.View, c.timers.elapsed + suspicionLifetime}
+	c.monitor.suspicions[from] = recordedSuspicion{*suspicion, c.timers.elapsed + suspicionLifetime}
 }
 
 // isSuspicionShared reports whether this replica and another one suspect the leader, or the other has timed out.
 func (c *Core) isSuspicionShared() bool {
 	var suspecting proof.SignerSet
 	for index, recorded := range c.monitor.suspicions {
-		if recorded.view == c.state.View && recorded.expiry > c.timers.elapsed || c.peers[index].requestedView > c.state.View {
+		if recorded.View == c.state.View && recorded.expiry > c.timers.elapsed || c.peers[index].requestedView > c.state.View {
 			suspecting |= 1 << index
 		}
 	}
-	return suspecting.Contains(c.index) && suspecting.Len() >= weakQuorumSize
+	return suspecting.Contains(c.index) && suspecting.Len() >= weakQuorumSize || c.confirmsPeerSuspicion()
+}
+
+// findOnlyOtherFollower returns the one that remains if the third follower is absent.
+func (c *Core) findOnlyOtherFollower() (index uint8, found bool) {
+	presentCount := 0
+	for other := range uint8(proof.ReplicaCount) {
+		if other != c.index && other != c.Leader() && !c.peers[other].isAbsent() {
+			index, presentCount = other, presentCount+1
+		}
+	}
+	return index, presentCount == 1 && !c.IsLeader()
+}
+
+// confirmsPeerSuspicion reports whether the only other follower has waited much longer than this one has worked.
+// A slow link from the leader delays the start of this replica's rounds, so it cannot see them as slow.
+// A liar gains nothing, because a follower that each quorum needs could also stall the ledger.
+func (c *Core) confirmsPeerSuspicion() bool {
+	index, found := c.findOnlyOtherFollower()
+	recorded := &c.monitor.suspicions[index]
+	return found && recorded.View == c.state.View && recorded.expiry > c.timers.elapsed && recorded.Delay > 2*c.monitor.workTime
 }

@@ -52,3 +52,44 @@ func TestLeaderWithSlowUplinkAndBacklogIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+// While replica 3 is paused, each quorum needs replica 2. A load of 20 MB/s exceeds the slow links' 6.
+func TestSlowLinkToANeededFollower(t *testing.T) {
+	t.Parallel()
+	const syncDuration = 55 * time.Millisecond // Such work excuses most of the wait for a lock, as that on large blocks does.
+	isFirstLink := func(p *Packet) bool { return p.From.ID.Index == 0 && p.To.ID.Index == 2 }
+	for name, test := range map[string]struct {
+		isSlow       func(*Packet) bool
+		syncDuration time.Duration
+		isPaused     bool
+		expectedView uint64
+	}{
+		"one_link":          {isFirstLink, syncDuration, true, 1},
+		"all_links":         {matchAll, syncDuration, true, 0},
+		"its_slow_disk":     {func(*Packet) bool { return false }, 4 * syncDuration, true, 0},
+		"unneeded_follower": {isFirstLink, syncDuration, false, 0},
+	} {
+		runWithLeader(t, name, 1, 0, func(s scenario) {
+			sendLoad := func(duration time.Duration) {
+				for range duration / (50 * time.Millisecond) {
+					if leader := s.FindLeader(issuer); leader.Status().PendingBytes < 2<<20 { // More would be shed.
+						s.submitPadding(1<<20, leader)
+					}
+					s.RunFor(50 * time.Millisecond)
+				}
+			}
+			ApplyToNodes(s.Nodes, func(node *Node) { node.SyncDuration = syncDuration })
+			if test.isPaused {
+				s.Nodes[3].Pause()
+			}
+			sendLoad(5 * time.Second)
+			s.Nodes[2].SyncDuration = test.syncDuration
+			remove := s.LimitBandwidth(6_000_000, func(p *Packet) bool { return p.Frame != nil && test.isSlow(p) })
+			sendLoad(4 * time.Second)
+			view := s.Nodes[1].Status().View
+			s.expect(view == test.expectedView, "the view is %d, expected %d", view, test.expectedView)
+			remove()
+			s.Nodes[3].Resume()
+		})
+	}
+}
