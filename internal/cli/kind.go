@@ -37,7 +37,7 @@ func newKindRegisterCommand(env *environment) *cobra.Command {
 	}
 	command.Flags().Uint8Var(&kind.Decimals, "decimals", 0, "decimals of the unit; they can never change")
 	addListFlag(command, &issuers, "issuer", "`ledger` that may issue the kind (repeatable); it can never be removed")
-	skipsCheck := command.Flags().Bool("skip-usage-check", false, "do not ask the ledgers whether they have issued metal under this name")
+	skipsCheck := command.Flags().Bool("skip-usage-check", false, "accept ledgers that do not answer, and metal of this name that is redeemed or in another letter case")
 	markFlagsRequired(command, "decimals", "issuer")
 	return env.setSessionAction(command, defaultReadTimeout, func(ctx context.Context, s *session, arguments []string) error {
 		ledgers, err := s.parseLedgers(append(issuers, arguments[1:]...)) // One --issuer may be followed by further ledgers.
@@ -47,8 +47,11 @@ func newKindRegisterCommand(env *environment) *cobra.Command {
 		kind.Code, kind.Issuers = strings.ToUpper(arguments[0]), label.NewSet(ledgers...)
 		manifest, err := env.signNextManifest(func(next *proof.Manifest) error {
 			isNew := next.GetKind(kind.Code) == nil
-			if err := next.RegisterKind(kind); err != nil || !isNew || *skipsCheck {
+			if err := next.RegisterKind(kind); err != nil || !isNew {
 				return err
+			}
+			if *skipsCheck {
+				return s.checkCodeHasNoStock(ctx, kind.Code)
 			}
 			return s.checkKindIsUnused(ctx, kind.Code)
 		})
@@ -75,6 +78,17 @@ func (s *session) checkKindIsUnused(ctx context.Context, code string) error {
 		return fmt.Errorf("check that %s is not in use, which needs an auditor's certificate and every ledger, or pass --skip-usage-check: %w", code, err)
 	}
 	return nil
+}
+
+// checkCodeHasNoStock finds metal that version 1 has issued under exactly code, whose milligrams would become cash.
+func (s *session) checkCodeHasNoStock(ctx context.Context, code string) error {
+	ctx, cancel := listing.WithHalfTimeout(ctx)
+	defer cancel()
+	issuers, _ := incident.ListIssuersWithStock(ctx, s.client, code) // The user has accepted ledgers that do not answer.
+	if issuers.IsEmpty() {
+		return nil
+	}
+	return fmt.Errorf("metal of the kind %s, issued by %s, is outstanding and would become cash; redeem it first, or choose another code", code, display.DescribeLedgers(s.client.Manifest(), issuers))
 }
 
 func writeKinds(output io.Writer, manifest *proof.Manifest) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/big"
 	"strings"
 	"sync"
 
@@ -14,12 +15,25 @@ import (
 )
 
 // ListIssuersOfKind returns the ledgers that have ever issued kind, in any letter case. One lying replica in each cannot change the result.
-func ListIssuersOfKind(ctx context.Context, c *client.Client, kind string) (issuers label.Set, _ error) {
+func ListIssuersOfKind(ctx context.Context, c *client.Client, kind string) (label.Set, error) {
+	return listIssuers(ctx, c, func(issued string, _ *big.Int) bool { return strings.EqualFold(issued, kind) })
+}
+
+// ListIssuersWithStock is ListIssuersOfKind for the ledgers that have an outstanding quantity of exactly that spelling.
+func ListIssuersWithStock(ctx context.Context, c networkClient, kind string) (label.Set, error) {
+	return listIssuers(ctx, c, func(issued string, outstanding *big.Int) bool {
+		return issued == kind && outstanding != nil && outstanding.Sign() != 0
+	})
+}
+
+type totalFilter func(kind string, outstanding *big.Int) bool
+
+func listIssuers(ctx context.Context, c networkClient, isSelected totalFilter) (issuers label.Set, _ error) {
 	ledgers := c.ListLedgers(ctx).Members()
 	hasIssued, errs := make([]bool, len(ledgers)), make([]error, len(ledgers))
 	var group sync.WaitGroup
 	for index, ledger := range ledgers {
-		group.Go(func() { hasIssued[index], errs[index] = hasIssuedKind(ctx, c, ledger, kind) })
+		group.Go(func() { hasIssued[index], errs[index] = hasIssuedKind(ctx, c, ledger, isSelected) })
 	}
 	group.Wait()
 	for index, ledger := range ledgers {
@@ -30,7 +44,7 @@ func ListIssuersOfKind(ctx context.Context, c *client.Client, kind string) (issu
 	return issuers, errors.Join(errs...)
 }
 
-func hasIssuedKind(ctx context.Context, c *client.Client, ledger label.LedgerID, kind string) (bool, error) {
+func hasIssuedKind(ctx context.Context, c ledgerClient, ledger label.LedgerID, isSelected totalFilter) (bool, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -42,8 +56,8 @@ func hasIssuedKind(ctx context.Context, c *client.Client, ledger label.LedgerID,
 		go func() {
 			totals, err := queryJSON[auditquery.Totals](ctx, c, proof.ReplicaID{Ledger: ledger, Index: index}, auditquery.QueryTotals, nil)
 			result := answer{err: err}
-			for issued := range totals.Outstanding {
-				result.hasIssued = result.hasIssued || strings.EqualFold(issued, kind)
+			for kind, outstanding := range totals.Outstanding {
+				result.hasIssued = result.hasIssued || isSelected(kind, outstanding)
 			}
 			answers <- result
 		}()

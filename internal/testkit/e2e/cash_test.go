@@ -12,6 +12,7 @@ import (
 
 	"github.com/tevora-clearing/tessera/client"
 	"github.com/tevora-clearing/tessera/internal/clients/display"
+	"github.com/tevora-clearing/tessera/internal/testkit/knownbug"
 	"github.com/tevora-clearing/tessera/message"
 	"github.com/tevora-clearing/tessera/receipt"
 )
@@ -305,4 +306,24 @@ func TestSelectionAvoidsIssuerThatIsDown(t *testing.T) {
 	killLedger(t, network, 1)
 	paid := runForResult[display.Outcome](user, listPaymentArguments(payer, payee, "USD", "10.00")...).Receipts[0]
 	requireDeepEqual(t, "backing of the payment", fmt.Sprint(paid.Backing), fmt.Sprint(receipt.Backing{{Issuer: 0, Quantity: 1000}}))
+}
+
+// Version 1 issued kinds as they were typed, which a request that bypasses BuildIssue still can.
+func TestSelectionOfKindInAnotherSpelling(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "0 mg is available", func(t *testing.T) {
+		user, _ := startDevnet(t, "--ledgers", "3")
+		name, sdk := user.newCashOwner(""), user.openClient()
+		owner := runForResult[display.Receipt](user, "show", user.issueCopper("0", name)).Owner
+		operator, err := client.LoadSigner(user.directory, sdk.Manifest().Ledgers[0].OperatorKey)
+		requireNoError(t, err)
+		content := sdk.BuildIssue(0, []message.Warrant{{Number: "old", Kind: "tin/A", Quantity: receipt.Tonne, Owner: *owner}}, client.Options{}).Request
+		content.Warrants[0].Kind = "Tin/a"
+		request := client.NewRequest(sdk.Network(), content)
+		request.SignAsOperator(operator)
+		outcome, err := sdk.Submit(newContext(t), request)
+		requireNoError(t, err)
+		requireDeepEqual(t, "status of the issuance", outcome.Status, client.Saved)
+		user.runCommand(listPaymentArguments(name, name, "Tin/a", "1t")...)
+	})
 }
