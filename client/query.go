@@ -61,13 +61,13 @@ func (c *Client) Query(ctx context.Context, ledger label.LedgerID, kind string, 
 // QueryMatching returns an answer that f+1 replicas of ledger gave byte for
 // byte, and so at least one honest replica. It retries like Query.
 func (c *Client) QueryMatching(ctx context.Context, ledger label.LedgerID, kind string, body []byte) (matching []byte, err error) {
-	return c.queryMatchingWithDelay(ctx, ledger, kind, body, nextReplicaDelay)
+	return c.queryMatchingWithDelay(ctx, ledger, kind, body, proof.MaxFaultyReplicas+1, nextReplicaDelay)
 }
 
-// queryMatchingWithDelay asks a further replica after each nextDelay without an answer.
-func (c *Client) queryMatchingWithDelay(ctx context.Context, ledger label.LedgerID, kind string, body []byte, nextDelay time.Duration, order ...*stream) (matching []byte, err error) {
+// queryMatchingWithDelay needs matchCount equal answers. It asks a further replica after each nextDelay without an answer.
+func (c *Client) queryMatchingWithDelay(ctx context.Context, ledger label.LedgerID, kind string, body []byte, matchCount int, nextDelay time.Duration, order ...*stream) (matching []byte, err error) {
 	answers := map[uint8][]byte{}
-	err = c.collectAnswers(ctx, ledger, kind, body, proof.MaxFaultyReplicas+1, nextDelay, func(replicaIndex uint8, answer []byte) error {
+	err = c.collectAnswers(ctx, ledger, kind, body, matchCount, nextDelay, func(replicaIndex uint8, answer []byte) error {
 		answers[replicaIndex] = answer
 		var agreeing tracking.ReplicaSet
 		for index, other := range answers {
@@ -75,7 +75,7 @@ func (c *Client) queryMatchingWithDelay(ctx context.Context, ledger label.Ledger
 				agreeing |= 1 << index
 			}
 		}
-		if !agreeing.HasHonestReplica() {
+		if agreeing.Len() < matchCount {
 			return errTooFewAnswers
 		}
 		matching = answer

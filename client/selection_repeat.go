@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 	"github.com/tevora-clearing/tessera/receipt"
 )
 
@@ -80,8 +82,10 @@ func (c *Client) isSpentElsewhere(ctx context.Context, id receipt.OrderID, input
 			for index := range chunk {
 				body = chunk[index].AppendTo(body)
 			}
-			status, err := queryMatchingJSON[api.InputsStatus](ctx, c, issuer, api.QueryInputs, body)
-			if err != nil || status == api.InputsTaken {
+			// A replica that is behind calls a new input spent. Only a quorum includes an honest one that is not.
+			answer, err := c.queryMatchingWithDelay(ctx, issuer, api.QueryInputs, body, proof.QuorumSize, nextReplicaDelay)
+			var status api.InputsStatus
+			if err != nil || json.Unmarshal(answer, &status) != nil || status == api.InputsTaken {
 				return false
 			}
 			isSpent = isSpent || status == api.InputsSpent

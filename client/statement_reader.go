@@ -168,7 +168,7 @@ func (r *StatementReader) readPage(ctx context.Context, ledger label.LedgerID, s
 		return statementPage{}, err
 	}
 	var answer api.StatementPage
-	encoded, err := r.client.queryMatchingWithDelay(ctx, ledger, r.kind, encodeQuery(query), nextReplayDelay, r.replicaOrders[ledger]...)
+	encoded, err := r.client.queryMatchingWithDelay(ctx, ledger, r.kind, encodeQuery(query), proof.MaxFaultyReplicas+1, nextReplayDelay, r.replicaOrders[ledger]...)
 	if err == nil {
 		err = boundedjson.Unmarshal(encoded, &answer)
 	}
