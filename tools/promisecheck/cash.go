@@ -144,11 +144,18 @@ func (w *cashWorkload) submitNewCashOrder(connection *client.Client, request *cl
 	w.cashMutex.Lock()
 	w.cashOrders = append(w.cashOrders, cashOrder{request, record})
 	w.cashMutex.Unlock()
-	w.submitCashOrder(connection, cashOrder{request, record}, callTimeout)
+	w.repeatUntilFinal(func() call { return w.submitCashOrder(connection, cashOrder{request, record}, callTimeout) })
 }
 
-func (w *cashWorkload) submitCashOrder(connection *client.Client, submitted cashOrder, timeout time.Duration) {
-	w.recordCall(call{Kind: callPayment, Cash: &submitted.record}, timeout, func(ctx context.Context, _ *call) error {
+// repeatUntilFinal learns each outcome before a ledger can prune it.
+func (w *cashWorkload) repeatUntilFinal(submit func() call) {
+	for result := submit(); result.getPaymentStatus() == client.Pending && !result.lacksFunds() && !result.IsPruned && w.ctx.Err() == nil; result = submit() {
+		time.Sleep(retryDelay)
+	}
+}
+
+func (w *cashWorkload) submitCashOrder(connection *client.Client, submitted cashOrder, timeout time.Duration) call {
+	return w.recordCall(call{Kind: callPayment, Cash: &submitted.record}, timeout, func(ctx context.Context, _ *call) error {
 		outcome, err := connection.Submit(ctx, submitted.request)
 		submitted.record.Status = outcome.Status
 		return err

@@ -51,11 +51,11 @@ func (w *cashWorkload) payWithKey(random *rand.Rand) (err error) {
 			w.postPayment(payment, timeout)
 		})
 	}
-	w.postPayment(payment, callTimeout)
+	w.repeatUntilFinal(func() call { return w.postPayment(payment, callTimeout) })
 	retries.Wait()
 	return nil
 }
 
-func (w *cashWorkload) postPayment(payment keyedPayment, timeout time.Duration) {
-	w.postTransfer(call{Kind: callPayment, IdempotencyKey: payment.idempotencyKey, Cash: &cashRecord{Payments: payment.payments}}, payment.body, timeout)
+func (w *cashWorkload) postPayment(payment keyedPayment, timeout time.Duration) call {
+	return w.postTransfer(call{Kind: callPayment, IdempotencyKey: payment.idempotencyKey, Cash: &cashRecord{Payments: payment.payments}}, payment.body, timeout)
 }

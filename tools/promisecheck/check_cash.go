@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/tevora-clearing/tessera/client"
@@ -19,14 +20,12 @@ func (c *checker) checkCash(calls []call) {
 			continue
 		}
 		cash := recorded.Cash
-		if recorded.IdempotencyKey != "" {
-			cash.OrderID, cash.Status = recorded.OrderID, recorded.Status
-		}
+		cash.OrderID, cash.Status = cmp.Or(cash.OrderID, recorded.OrderID), recorded.getPaymentStatus()
 		earlier, isDecided := statuses[cash.OrderID]
 		switch {
 		case recorded.lacksFunds():
 		case cash.Status == client.Pending:
-			c.require(!recorded.IsFinal, ruleProgress, recorded, "payment %v is still PENDING", cash.OrderID)
+			c.require(!recorded.IsFinal || recorded.IsPruned && isDecided, ruleProgress, recorded, "payment %v is still PENDING", cash.OrderID)
 		case isDecided:
 			c.require(cash.Status == earlier, ruleFinalOutcome, recorded, "payment %v is %v, but was %v", cash.OrderID, cash.Status, earlier)
 		default:
@@ -47,6 +46,9 @@ func (c *checker) checkCash(calls []call) {
 		}
 	}
 }
+
+// getPaymentStatus takes the field that the SDK or the gateway has set.
+func (c *call) getPaymentStatus() client.Status { return cmp.Or(c.Cash.Status, c.Status) }
 
 // lacksFunds reports that a gateway has signed no order for a payment, because the payer did not have the amount.
 func (c *call) lacksFunds() bool {

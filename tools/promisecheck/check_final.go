@@ -14,7 +14,7 @@ func (c *checker) checkFinalState(calls []call) {
 	live := map[receipt.ID]message.ReceiptView{}
 	for index := range calls {
 		recorded := &calls[index]
-		if !recorded.IsFinal || recorded.Kind == callFeed || recorded.Kind == callStatus || recorded.lacksFunds() {
+		if !recorded.IsFinal || recorded.Kind == callFeed || recorded.Kind == callStatus || recorded.lacksFunds() || recorded.Kind == callPayment && recorded.IsPruned {
 			continue
 		}
 		if !c.require(recorded.Error == "" && recorded.Unavailable.IsEmpty(), ruleProgress, recorded,

@@ -23,7 +23,7 @@ func (c *checker) isCompacted(decided *decision) bool {
 
 // checkArchive requires that a network without a retention size still serves everything in the final phase.
 func (c *checker) checkArchive(recorded *call) {
-	if !c.keepsAllHistory || !recorded.IsFinal || !slices.Contains([]callKind{callStatus, callHistory, callFeed}, recorded.Kind) {
+	if !c.keepsAllHistory || !recorded.IsFinal || !slices.Contains([]callKind{callStatus, callHistory, callFeed, callPayment}, recorded.Kind) {
 		return
 	}
 	c.require(!recorded.IsPruned, ruleRetention, recorded, "the answer is pruned, although the network has no retention size: %s", recorded.Error)
