@@ -140,6 +140,7 @@ Each entry has one design decision or measurement: the problem, the options with
 - [The lost data and wrong answers under rules version 4](known-issues-under-v4.md)
 - [Review of the arguments that no fix is possible](review-of-impossibility-arguments.md)
 - [Independent check of accounts and of the search by home](independent-check-accounts-and-search.md)
+- [Independent check of cash and statements](independent-check-cash.md)
 - [Independent check of the changes that cut the protocol's cost](independent-check-cost.md)
 - [Independent check of the fixes for containers, name servers and proxies](independent-check-deployments.md)
 - [Independent check of object storage](independent-check-object-storage.md)

@@ -51,8 +51,9 @@ func (w *cashWorkload) payWithKey(random *rand.Rand) (err error) {
 			w.postPayment(payment, timeout)
 		})
 	}
+	w.postPayment(payment, callTimeout)
+	retries.Wait() // A retry can sign an order after the first call has lacked the funds.
 	w.repeatUntilFinal(func() call { return w.postPayment(payment, callTimeout) })
-	retries.Wait()
 	return nil
 }
 
