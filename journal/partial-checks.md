@@ -112,7 +112,10 @@ The random schedules had a liar that equivocated but checked its parts honestly.
 At 500,000/s offered on a cluster with IFMA, the host took 1.1 to 1.7 cores from one follower of the busiest ledger. Its execute stage was then about 93% busy, and the others' mostly 65 to 75%. Nearly every block had a partial lock.
 That follower accepted each proposal only when its window had room, and was late by less than the 130 ms that the others waited for a block of 3 MB. **Our suspension of the timeout had made that wait longer.**
 
-A follower that has executed a block and has idle CPU time now waits only 4 ms and a sixth of the block interval. The others have had the time of its own execution, and a missing partial lock now costs little.
+We then let a follower that has executed a block, and has idle CPU time, wait only 4 ms and a sixth of the block interval. **That was wrong too.** In the next cluster run, which also had a wider window, followers timed out on
+a third to nine tenths of the blocks, although most got a partial lock. We attribute that to locks that were queued behind proposals on the leader's link. The followers' check stages were about 60% busy instead of 45%.
+
+Such a follower now pings the leader after that short time, and stops waiting only if the reply precedes the lock. The reply has the same queue as the lock, so only a late follower ends the wait. The long timeout remains as a bound.
 
 ### Measurements
 
@@ -128,7 +131,7 @@ Both builds were patched to treat the machine as dedicated, and each replica of 
 | 52,000/s, one follower on 2 cores | Before | 1.25; 1.27; 1.29 | 0.97; 0.98; 1.02 | 192; 193; 197 | 270; 270; 266 |
 | | After | 1.08; 1.11; 1.16 | 0.94; 1.00; 1.01 | 178; 192; 191 | 221; 274; 240 |
 
-The leader's median fell by 12 to 14%, and the followers' changed by -3 to +4%. The total differs by about its spread. **The last case was meant to saturate the slow follower and did not,** so it does not test the shorter wait.
+The leader's median fell by 12 to 14%, and the followers' changed by -3 to +4%. The total differs by about its spread. **The last case was meant to saturate the slow follower and did not,** so it does not test the shorter wait, which had no ping yet.
 The changes to consensus were not timed separately. The profile predicts 11% at the leader for them, and 2% for the limbs.
 
 ### Not built

@@ -19,6 +19,8 @@ type checkState struct {
 	// isPartial is set while a follower checks only its own parts, at most until partialDeadline.
 	isPartial       bool
 	partialDeadline time.Duration
+	// needsPing makes partialDeadline send a ping instead of ending the wait.
+	needsPing bool
 }
 
 // maybeCheckBlock takes one step of the checks, and reports whether there was one.

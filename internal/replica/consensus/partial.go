@@ -44,6 +44,9 @@ const (
 	busyIntervalDivisor     = 2
 	maxPartialBlockInterval = 300 * time.Millisecond
 	noPartialDeadline       = time.Duration(math.MaxInt64)
+
+	// partialPingBit tells the challenges of sendPartialPing from the others.
+	partialPingBit = 1 << 58
 )
 
 // PartSet has one bit for each part of a block.
@@ -125,21 +128,44 @@ func (c *Core) advancePartialCheck(s *slot) {
 		c.checkParts(block, ownParts, func() { check.validParts = ownParts })
 	default:
 		c.sendPrepare(s, true)
-		check.isPartial, check.partialDeadline = c.expectsPartialLock(block), c.timers.elapsed+c.computePartialTimeout(block, false)
+		check.isPartial, check.partialDeadline = c.expectsPartialLock(block), c.timers.elapsed+c.computePartialTimeout(block)
 	}
 }
 
-// computePartialTimeout omits the processing time once the execute stage has finished block and CPU time is idle.
-// The other followers have had that time, and a longer wait would let the slowest one set the ledger's rate.
-func (c *Core) computePartialTimeout(block *Block, isExecuted bool) time.Duration {
-	processingTime, interval := time.Duration(len(block.Payload))*partialTimeoutPerByte, min(c.monitor.blockInterval, maxPartialBlockInterval)
-	switch {
-	case !c.application.HasIdleCPU():
-		return minPartialTimeout + processingTime + interval/busyIntervalDivisor
-	case isExecuted:
-		return minPartialTimeout + interval/idleIntervalDivisor
-	default:
-		return minPartialTimeout + processingTime + interval/idleIntervalDivisor
+func (c *Core) computePartialTimeout(block *Block) time.Duration {
+	divisor := time.Duration(busyIntervalDivisor)
+	if c.application.HasIdleCPU() {
+		divisor = idleIntervalDivisor
+	}
+	return minPartialTimeout + computeProcessingTime(block) + min(c.monitor.blockInterval, maxPartialBlockInterval)/divisor
+}
+
+func computeProcessingTime(block *Block) time.Duration {
+	return time.Duration(len(block.Payload)) * partialTimeoutPerByte
+}
+
+// resumePartialTimeout follows the wait for the execute stage, during which the other followers have had time to process the block. Allowing
+// that time again would let the slowest one set the ledger's rate. So a follower with idle CPU time spends it on a ping to the leader instead.
+func (c *Core) resumePartialTimeout(s *slot) {
+	s.check.partialDeadline = c.timers.elapsed + c.computePartialTimeout(s.block)
+	s.check.needsPing = c.application.HasIdleCPU() && s.block.Height <= c.getExecutedHeight()
+	if s.check.needsPing {
+		s.check.partialDeadline -= computeProcessingTime(s.block)
+	}
+}
+
+// sendPartialPing tells a missing lock from one that is queued behind proposals, which the reply cannot overtake.
+func (c *Core) sendPartialPing(s *slot) {
+	status := c.buildStatus()
+	status.Challenge = partialPingBit | s.block.Height<<1
+	c.sendMessage(c.Leader(), status)
+	s.check.needsPing, s.check.partialDeadline = false, c.timers.elapsed+computeProcessingTime(s.block)
+}
+
+// recordPartialPingResponse ends the wait for a lock that the leader did not have when it replied.
+func (c *Core) recordPartialPingResponse(from uint8, response uint64) {
+	if s := c.getSlot((response ^ partialPingBit) >> 1); s != nil && response&partialPingBit != 0 && from == c.Leader() {
+		s.check.partialDeadline = c.timers.elapsed
 	}
 }
 
@@ -163,8 +189,11 @@ func (c *Core) expirePartialChecks() {
 		case c.stages[eventloop.ExecuteStage].isBusy() && s.block.Height > c.getExecutedHeight():
 			s.check.partialDeadline = noPartialDeadline
 		case s.check.partialDeadline == noPartialDeadline:
-			s.check.partialDeadline = c.timers.elapsed + c.computePartialTimeout(s.block, s.block.Height <= c.getExecutedHeight())
-		case c.timers.elapsed >= s.check.partialDeadline:
+			c.resumePartialTimeout(s)
+		case c.timers.elapsed < s.check.partialDeadline:
+		case s.check.needsPing:
+			c.sendPartialPing(s)
+		default:
 			s.check.isPartial = false
 			c.counters.PartialPrepareTimeouts++
 		}

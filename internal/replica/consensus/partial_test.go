@@ -102,7 +102,7 @@ func TestLeaderChecksMessagesEarlyAfterAForgery(t *testing.T) {
 	}
 }
 
-func TestIdleFollowerWaitsBrieflyAfterExecution(t *testing.T) {
+func TestIdleFollowerWaitsOnlyForTheLeadersReplyAfterExecution(t *testing.T) {
 	for hasIdleCPU, expectedCount := range map[bool]uint64{false: 0, true: 1} {
 		c := newClusterWithOptions(t, stagedPartialOptions)
 		c.runFor(0, deliverAll)
@@ -116,6 +116,12 @@ func TestIdleFollowerWaitsBrieflyAfterExecution(t *testing.T) {
 		}
 		c.advanceTime(2 * minPartialTimeout)
 		follower.tick()
+		c.advanceTime(10 * minPartialTimeout) // The leader's link is busy with proposals.
+		follower.tick()
+		if count := follower.core.counters.PartialPrepareTimeouts; count != 0 {
+			t.Errorf("PartialPrepareTimeouts is %d before the leader's reply, expected 0", count)
+		}
+		c.runFor(0, func(sent envelope) bool { return sent.message.kind() != kindStatus })
 		if count := follower.core.counters.PartialPrepareTimeouts; count != expectedCount {
 			t.Errorf("PartialPrepareTimeouts is %d with hasIdleCPU %t, expected %d", count, hasIdleCPU, expectedCount)
 		}

@@ -46,6 +46,7 @@ func (c *Core) handleStatus(from uint8, status *Status) {
 	c.recordPingResponse(from, status.Response)
 	c.comparePeer(from, status)
 	c.recordJoin(from, status)
+	c.recordPartialPingResponse(from, status.Response)
 	c.recordStartAnswer(from, status)
 	// The reply to a ping must not overtake a fetch response, or the peer takes that for lost.
 	isPing := status.Challenge%2 == 0
