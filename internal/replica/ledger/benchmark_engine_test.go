@@ -29,6 +29,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/ledger"
 	"github.com/tevora-clearing/tessera/internal/replica/offheap"
 	"github.com/tevora-clearing/tessera/internal/replica/storagetypes"
+	"github.com/tevora-clearing/tessera/internal/replica/table"
 	"github.com/tevora-clearing/tessera/internal/replica/workers"
 	"github.com/tevora-clearing/tessera/internal/testkit/sim/symbolic"
 	"github.com/tevora-clearing/tessera/label"
@@ -41,8 +42,8 @@ var (
 	backgroundTaskCount = flag.Int("background-tasks", 0, "goroutines that compete with BenchmarkEngine for threads")
 )
 
-// checkpointPeriod is the number of blocks between two checkpoints of the busiest ledger at 300,000 transfers/s.
-const checkpointPeriod = 80
+// At 300,000 transfers/s, the busiest ledger starts a checkpoint every checkpointPeriod blocks, and writes it during checkpointDuration of them.
+const checkpointPeriod, checkpointDuration = 80, 30
 
 // hugeHeapBytes covers the recording too. A replica also has huge pages.
 const hugeHeapBytes = 4 << 30
@@ -78,6 +79,7 @@ func BenchmarkEngine(b *testing.B) {
 	var cpuTime time.Duration
 	var durations []time.Duration
 	var header proof.Header
+	var checkpoint *table.Checkpoint
 	for index, recorded := range payloads {
 		block := &consensus.Block{Height: uint64(index + 1), Time: recorded.Time, Payload: recorded.Payload}
 		block.Hash()
@@ -100,8 +102,12 @@ func BenchmarkEngine(b *testing.B) {
 		engine.GetOldestUncommitted().Events.SetCertifiedHeader(&proof.CertifiedHeader{Header: header})
 		engine.CommitBlock()
 		inputs.Release()
-		if offset := index - firstMeasured; offset >= -checkpointPeriod && offset%checkpointPeriod == 0 {
-			writeCheckpoint(b, engine)
+		switch offset := index - firstMeasured + checkpointPeriod; {
+		case offset >= 0 && offset%checkpointPeriod == 0:
+			checkpoint = engine.Tables().Checkpoint()
+		case checkpoint != nil && offset%checkpointPeriod == checkpointDuration:
+			writeCheckpoint(b, checkpoint)
+			engine.Tables().CompleteCheckpoint()
 		}
 	}
 	if err := loop.Err(); err != nil {
@@ -197,15 +203,14 @@ func recordPayloads(b *testing.B, policies []proof.Policies) (payloads []recorde
 	return payloads
 }
 
-func writeCheckpoint(b *testing.B, engine *execution.Engine) {
-	_, _, err := engine.Tables().Checkpoint().WriteFiles(func(access storagetypes.FileAccess) (storagetypes.DataFileWriter, error) {
+func writeCheckpoint(b *testing.B, checkpoint *table.Checkpoint) {
+	_, _, err := checkpoint.WriteFiles(func(access storagetypes.FileAccess) (storagetypes.DataFileWriter, error) {
 		file, err := os.Create(filepath.Join(b.TempDir(), "data"))
 		return &temporaryFile{file: file, description: storagetypes.FileDescription{Access: access}}, err
 	})
 	if err != nil {
 		b.Fatal(err)
 	}
-	engine.Tables().CompleteCheckpoint()
 }
 
 // temporaryFile is a data file that stores only what execution reads: the contents of a cold file.
