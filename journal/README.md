@@ -75,6 +75,7 @@ Each entry has one design decision or measurement: the problem, the options with
 - [Stages beside the event loop](replica-stages.md)
 - [The event loop and the fixed limits at 300,000 transfers/s](event-loop-and-limits.md)
 - [Execution in partitions](partitions.md)
+- [The execute stage of the busiest ledger](execute-stage.md)
 - [Parallel execution of a block](parallel-execution.md)
 - [Execution under rules version 4: cost, and the first review](ledger-execution-v4.md)
 - [The cost of the ledger's state machine](ledger-speed.md)

@@ -90,7 +90,7 @@ Shares are those of the profile that led to the change. Where no gain is given, 
 Of the 0.99 µs on eight threads, the partitions take 0.59, the merge 0.25 and validation 0.04. Routing, copying undo logs, timers and the serial phase take 0.12 together.
 The merge has one task per table, so the receipts bound it. The execution's CPU time is what limits 500,000 transfers/s: about a fifth of it is
 the merge, and a further tenth the buffers. Separate stores would save that, at the price above. Running a block's messages and requests in one round would halve the waits for the slowest thread. On machines with much steal time, those waits
-and the thread's own lack of CPU were a third of the stage's time. Issuances are serial.
+and the thread's own lack of CPU were a third of the stage's time. Issuances are serial. The single round [was built later](execute-stage.md).
 
 ## Tests
 
