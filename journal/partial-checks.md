@@ -117,6 +117,10 @@ a third to nine tenths of the blocks, although most got a partial lock. We attri
 
 Such a follower now pings the leader after that short time, and stops waiting only if the reply precedes the lock. The reply has the same queue as the lock, so only a late follower ends the wait. The long timeout remains as a bound.
 
+One more run on those machines had the ping, together with a further change to the window. One follower lost 0.8 to 2 cores for most of it, and was left behind instead of setting the rate. The ledger committed
+71,000 to 112,000 requests/s in periods of 4 s. Followers timed out on up to four tenths of the blocks. **The ping's own gain was not isolated.** Without partial locks, the other followers' check stages were 75 to 84% busy,
+so that stage is near its limit at this rate too.
+
 ### Measurements
 
 32 cores without IFMA, 2 ledgers, 600,000 receipts, 9 s per row. `c2ea3af0` alternated three times with itself plus these changes and the [floating-point limbs](signatures.md#floating-point-limbs-without-ifma).
