@@ -12,7 +12,7 @@ The rules are in [consensus](../docs/consensus.md#window). `experiments/window-m
 | Question | Chosen | Rejected |
 |---|---|---|
 | Invalid signatures under partial checks | Only a block's own partial lock vouches for it. Otherwise a follower checks the rest, and executes again if needed. | A list of invalid signatures in the block. It changes the payload's format, and saves a second execution only under attack. |
-| Locks behind large proposals | At most two blocks without a lock, and one block while a lock may take over 250 ms | A second connection. A certificate would overtake its block and cause fetches, and pings rely on the order of frames. Votes travel the other way, and never wait behind a proposal. |
+| Locks behind large proposals | At most two blocks [without the prepares of two followers](#a-full-ledger), and one block while those may take over 250 ms | A second connection. A certificate would overtake its block and cause fetches, and pings rely on the order of frames. Votes travel the other way, and never wait behind a proposal. |
 | Depth | The leader proposes while at most one block is unexecuted. | Filling all eight heights. That moves the queue from the pool into blocks, which a view change must send again. |
 | A new view's chain | The leader sends the ancestors, and nothing new until the first commit. | Followers fetch what they lack. That saves bytes, and needs a second meaning of a fetch response. |
 | Reports of a lower height than the follower's | The leader collects new reports and repeats its proposal. | Accepting them. A report forgotten in a recovery could then justify a chain across the nonce's barrier. |
@@ -55,6 +55,27 @@ At 40,000/s on one ledger, a leader that ran 30% of the time was replaced, with 
 Followers now also compare the wait for a certificate with their own execution. With a sleep of 110 ns per payload byte in the leader's execution, at 45,000/s, p99 was 1.0 s in two runs with that rule, and 1.2 and 4.6 s without it.
 All four changed the view once. Five overloaded runs without a fault changed none; three of them had an earlier threshold of 1.5 executions. The rule does not see a leader whose admission is the limit:
 one that ran 45% of the time was replaced in only two of six runs. It was not measured on a cluster.
+
+## A full ledger
+
+At 500,000/s offered on a cluster, the busiest ledger made 18 blocks of 3 MB a second, and its execute stage was 74 to 80% busy. It made 16 while one follower lost 1.5 cores to its host.
+The leader sent 210 MB/s over a link of 530, so we did not build compression or a relay. Only 13% of its locks covered three blocks, so commits were not late either.
+The limit was that of two blocks without a lock: a partial lock waits for the slowest follower, and the other three replicas had nothing to execute meanwhile.
+
+`throughput_test.go` runs four real Cores in virtual time with the cluster's costs per block, each ±40%: 10 ms to decode, 15 to check, 10 to sync and 42 to execute.
+The table has the committed blocks as a fraction of what one execute stage can do, from one seed and 6 s. A slow follower has all its costs multiplied.
+
+| Transfer of a proposal | Slowest follower | Two blocks without a lock | With the shorter partial timeout | **Two blocks without two prepares** | **Both** | Both, and three unexecuted blocks |
+|---|---|---|---|---|---|---|
+| 20 ms | 1 | 0.94 | 0.95 | 0.97 | 0.97 | 0.97 |
+| 20 ms | 1.3 | 0.80 | 0.81 | 0.95, with suspicions | 0.96 | 0.94 |
+| 20 ms | 1.6 | 0.63 | 0.93 | 0.94 | 0.97 | 0.96 |
+| 36 ms | 1.3 | 0.77 | 0.78 | 0.94 | 0.94 | 0.96 |
+| 60 ms, which allows 0.70 | 1 | 0.68 | 0.68 | 0.67 | 0.68 | 0.68 |
+
+Prepares of either kind from two followers show that a block has left the links, which is all that the limit has to know. The cost is that the slow follower falls behind, and the others then check more.
+
+**Four blocks without a lock, after a full block, failed.** That gave 0.92 to 0.96 with a slow follower. With a full link, locks queued behind the proposals, the view changed three times in 8 s, and 0.69 fell to 0.55.
 
 ## Distance
 

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 	"strconv"
@@ -178,7 +179,7 @@ func (a *listApplication) DiscardProposals() {
 }
 
 func (*listApplication) IsBarrier(block *Block) bool {
-	return strings.Contains(string(block.Payload), "barrier")
+	return bytes.Contains(block.Payload, []byte("barrier"))
 }
 
 func (a *listApplication) HasIdleCPU() bool { return a.hasIdleCPU }
@@ -202,6 +203,9 @@ const (
 )
 
 func findParts(block *Block, prefix string) (parts PartSet) {
+	if !bytes.Contains(block.Payload, []byte(prefix)) {
+		return 0
+	}
 	for index := range FollowerCount {
 		if hasInput(string(block.Payload), prefix+strconv.Itoa(index)) {
 			parts |= 1 << index

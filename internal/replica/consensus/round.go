@@ -16,9 +16,8 @@ type round struct {
 	report *Report
 	// probedAt is when confirmTimeout last synced the disk since the last commit, or 0.
 	probedAt time.Duration
-	// lockDelay is the time from the leader's last locked proposal, whose payload has lockedBytes, to its lock.
-	lockDelay   time.Duration
-	lockedBytes int
+	// acknowledged is the zero value on a follower.
+	acknowledged acknowledgement
 }
 
 // slot is the state of one block in a round.
@@ -108,6 +107,7 @@ func (c *Core) runRound() (isChanged bool) {
 	if c.IsLeader() {
 		c.maybeRenewReports()
 		c.maybePropose(false)
+		c.recordAcknowledgements()
 		c.maybeBroadcastLocks()
 	} else {
 		isChanged = c.maybeAcceptProposal()
@@ -127,7 +127,6 @@ func (c *Core) maybeBroadcastLocks() {
 			if prepares, found := c.collectQuorum(s.getPrepares(isPartial)); found {
 				lock := &Lock{Height: s.block.Height, BlockHash: s.block.Hash(), Prepares: prepares, IsPartial: isPartial}
 				s.lockFrame = c.broadcastMessage(lock)
-				c.round.lockDelay, c.round.lockedBytes = c.timers.elapsed-s.startedAt, len(s.block.Payload)
 				chain, _ := c.findChain(lock.Height, lock.BlockHash)
 				c.setLock(lock, chain)
 			}

@@ -16,9 +16,9 @@ const (
 	maxWindowBytes = 16 << 20
 
 	// A lock or a certificate waits on its link behind the proposals that were sent before it. So a leader has at most
-	// maxUnlockedBlocks without a lock, and only one block in progress while a lock may take longer than maxLockDelay.
-	maxUnlockedBlocks = 2
-	maxLockDelay      = 250 * time.Millisecond
+	// maxUnacknowledgedBlocks, and only one block in progress while an acknowledgement may take longer than maxAcknowledgementDelay.
+	maxUnacknowledgedBlocks = 2
+	maxAcknowledgementDelay = 250 * time.Millisecond
 	// maxUnexecutedBlocks keeps the leader's execute stage busy. More would only queue there, and not in the pool.
 	maxUnexecutedBlocks = 2
 )
@@ -125,16 +125,44 @@ func (c *Core) canExtendChain() bool {
 func (c *Core) isWindowOpen() bool {
 	slots := c.round.slots
 	height := c.getNextHeight() + uint64(len(slots))
-	return len(slots) < c.options.WindowBlocks && c.hasCertificateOfView() && slots[0].isNew && c.predictLockDelay() <= maxLockDelay &&
-		height <= c.getLockedHeight()+maxUnlockedBlocks && height <= c.getExecutedHeight()+maxUnexecutedBlocks && c.canExtendChain()
+	return len(slots) < c.options.WindowBlocks && c.hasCertificateOfView() && slots[0].isNew && c.predictAcknowledgementDelay() <= maxAcknowledgementDelay &&
+		len(c.listUnacknowledgedSlots()) < maxUnacknowledgedBlocks && height <= c.getExecutedHeight()+maxUnexecutedBlocks && c.canExtendChain()
 }
 
-// predictLockDelay scales the last lock's delay up to the size of the unlocked blocks, as if bandwidth alone had caused it.
-func (c *Core) predictLockDelay() time.Duration {
-	const fixedBytes = 4 << 10
-	unlockedBytes := 0
-	for _, s := range c.listUnlockedSlots() {
-		unlockedBytes += len(s.block.Payload)
+// acknowledgement describes the leader's last block that has left its links: two followers have sent a prepare of either kind.
+// Its lock can take much longer, because a partial one waits for the slowest follower, and the others need the next blocks meanwhile.
+type acknowledgement struct {
+	height       uint64
+	payloadBytes int
+	// delay is the time since the proposal.
+	delay time.Duration
+}
+
+// listUnacknowledgedSlots returns the unlocked slots above the last acknowledgement.
+func (c *Core) listUnacknowledgedSlots() []*slot {
+	slots := c.listUnlockedSlots()
+	for len(slots) > 0 && slots[0].block.Height <= c.round.acknowledged.height {
+		slots = slots[1:]
 	}
-	return c.round.lockDelay * time.Duration(max(unlockedBytes, c.round.lockedBytes)+fixedBytes) / time.Duration(c.round.lockedBytes+fixedBytes)
+	return slots
+}
+
+// recordAcknowledgements verifies no signature: one of the two senders is honest, and only the rate of proposals depends on it.
+func (c *Core) recordAcknowledgements() {
+	for _, s := range c.listUnacknowledgedSlots() {
+		senders := s.prepares.received | s.partialPrepares.received | 1<<c.index
+		if senders.Len() >= proof.QuorumSize {
+			c.round.acknowledged = acknowledgement{height: s.block.Height, payloadBytes: len(s.block.Payload), delay: c.timers.elapsed - s.startedAt}
+		}
+	}
+}
+
+// predictAcknowledgementDelay scales the last delay up to the size of the unacknowledged blocks, as if bandwidth alone had caused it.
+func (c *Core) predictAcknowledgementDelay() time.Duration {
+	const fixedBytes = 4 << 10
+	last, payloadBytes := c.round.acknowledged, 0
+	for _, s := range c.listUnacknowledgedSlots() {
+		payloadBytes += len(s.block.Payload)
+	}
+	return last.delay * time.Duration(max(payloadBytes, last.payloadBytes)+fixedBytes) / time.Duration(last.payloadBytes+fixedBytes)
 }
