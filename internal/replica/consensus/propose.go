@@ -81,6 +81,7 @@ func (c *Core) maybePropose(hasInput bool) {
 	s.check.isValid = len(block.Payload) < c.options.PartialCheckBytes
 	c.round.slots = append(c.round.slots, s)
 	c.broadcastProposal(s, &Proposal{View: c.state.View, Parent: c.committed, Reports: reports, Block: block})
+	c.maybeRequestArrivals(block)
 	// Decoding aliases the frame, which saves a second copy of the payload.
 	sent, _ := ParseMessage(s.proposalFrame[1:])
 	block.encoded = sent.(*Proposal).Block.encoded

@@ -43,6 +43,8 @@ type slot struct {
 	// proposalFrame and lockFrame are what the leader has sent, and reportedHeight is that of the proposal's reports.
 	proposalFrame, lockFrame []byte
 	reportedHeight           uint64
+	// arrivals has the followers that have answered the ping behind the proposal.
+	arrivals proof.SignerSet
 }
 
 // getSlot returns nil if the round has no block at height.

@@ -44,6 +44,7 @@ func (c *Core) handleStatus(from uint8, status *Status) {
 	}
 	sender.transfer.recordResponse(status.Response, c.timers.elapsed)
 	c.recordPingResponse(from, status.Response)
+	c.recordArrival(from, status.Response)
 	c.comparePeer(from, status)
 	c.recordJoin(from, status)
 	c.recordPartialPingResponse(from, status.Response)

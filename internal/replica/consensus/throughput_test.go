@@ -11,18 +11,16 @@ import (
 	"github.com/tevora-clearing/tessera/proof"
 )
 
-// The mean costs of a full block on a machine of 8 cores, from journal/window.md.
+// These and costModel hold the mean costs of a full block on a machine of 8 cores, from journal/window.md.
 const (
 	decodeCost       = 10 * time.Millisecond
-	checkCost        = 15 * time.Millisecond
 	logCost          = 10 * time.Millisecond
-	executeCost      = 42 * time.Millisecond
-	oneWayDelay      = 2 * time.Millisecond
 	fullPayloadBytes = 3 << 20
 )
 
 // costModel describes a ledger with an unlimited backlog.
 type costModel struct {
+	checkCost, executeCost, oneWayDelay time.Duration
 	// proposalTransferTime is how long a proposal occupies the link to each follower.
 	proposalTransferTime time.Duration
 	// lastFollowerFactor multiplies the costs of replica 3.
@@ -30,7 +28,7 @@ type costModel struct {
 }
 
 func (m costModel) drawTaskCost(random *rand.Rand, n *node, stage eventloop.Stage) time.Duration {
-	cost := [...]time.Duration{eventloop.CheckStage: checkCost, eventloop.LogStage: logCost, eventloop.ExecuteStage: executeCost}[stage]
+	cost := [...]time.Duration{eventloop.CheckStage: m.checkCost, eventloop.LogStage: logCost, eventloop.ExecuteStage: m.executeCost}[stage]
 	if block := n.core.checkedBlock; stage == eventloop.CheckStage && block != nil && !block.isDecoded {
 		cost = decodeCost
 	}
@@ -74,7 +72,7 @@ func (m costModel) countCommittedBlocks(t *testing.T, duration time.Duration) in
 		for _, sent := range c.queue {
 			freeTime := &linkFreeTimes[sent.from.index][sent.to.index]
 			*freeTime = max(*freeTime, now) + m.proposalTransferTime*time.Duration(len(sent.frame))/fullPayloadBytes
-			transmissions = append(transmissions, transmission{sent, *freeTime + oneWayDelay})
+			transmissions = append(transmissions, transmission{sent, *freeTime + m.oneWayDelay})
 		}
 		c.queue = nil
 		transmissions = slices.DeleteFunc(transmissions, func(sent transmission) bool {
@@ -94,14 +92,16 @@ func (m costModel) countCommittedBlocks(t *testing.T, duration time.Duration) in
 }
 
 func TestBacklogFillsTheExecuteStageOrTheLinks(t *testing.T) {
+	const ms = time.Millisecond
 	for name, model := range map[string]costModel{
-		"slow follower": {proposalTransferTime: 20 * time.Millisecond, lastFollowerFactor: 1.3},
-		"slow links":    {proposalTransferTime: 60 * time.Millisecond, lastFollowerFactor: 1},
+		"slow follower": {checkCost: 15 * ms, executeCost: 42 * ms, oneWayDelay: 2 * ms, proposalTransferTime: 20 * ms, lastFollowerFactor: 1.3},
+		"late prepares": {checkCost: 22 * ms, executeCost: 36 * ms, oneWayDelay: 8 * ms, proposalTransferTime: 25 * ms, lastFollowerFactor: 1},
+		"slow links":    {checkCost: 22 * ms, executeCost: 36 * ms, oneWayDelay: 8 * ms, proposalTransferTime: 70 * ms, lastFollowerFactor: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			const duration = 4 * time.Second
-			limit := int(duration / max(executeCost, model.proposalTransferTime))
+			const duration = 5 * time.Second
+			limit := int(duration / max(model.executeCost, model.proposalTransferTime))
 			if blockCount := model.countCommittedBlocks(t, duration); blockCount < limit*88/100 {
 				t.Errorf("%d blocks are committed, expected at least 88%% of %d", blockCount, limit)
 			}

@@ -19,8 +19,12 @@ const (
 	// maxUnacknowledgedBlocks, and only one block in progress while an acknowledgement may take longer than maxAcknowledgementDelay.
 	maxUnacknowledgedBlocks = 2
 	maxAcknowledgementDelay = 250 * time.Millisecond
-	// maxUnexecutedBlocks keeps the leader's execute stage busy. More would only queue there, and not in the pool.
-	maxUnexecutedBlocks = 2
+	// arrivalPingBit marks the ping that follows a large proposal. Its other bits hold twice the height.
+	arrivalPingBit = 1 << 60
+	// A later reply than maxArrivalDelay shows a queue on the link. More proposals would lengthen it, until the followers suspect the leader.
+	maxArrivalDelay = 80 * time.Millisecond
+	// maxUnexecutedBlocks keeps the leader's execute stage busy while the next block is built and decoded. More would only queue there, and not in the pool.
+	maxUnexecutedBlocks = 3
 )
 
 // getOffset returns the index of an uncommitted height in a chain. It is huge for a committed one.
@@ -129,8 +133,8 @@ func (c *Core) isWindowOpen() bool {
 		len(c.listUnacknowledgedSlots()) < maxUnacknowledgedBlocks && height <= c.getExecutedHeight()+maxUnexecutedBlocks && c.canExtendChain()
 }
 
-// acknowledgement describes the leader's last block that has left its links: two followers have sent a prepare of either kind.
-// Its lock can take much longer, because a partial one waits for the slowest follower, and the others need the next blocks meanwhile.
+// acknowledgement describes the leader's last block that has left its links: two followers have sent a prepare of either kind,
+// or answered its ping. Its lock can take much longer, because of the checks and the slowest follower, and the execute stages need the next blocks meanwhile.
 type acknowledgement struct {
 	height       uint64
 	payloadBytes int
@@ -147,10 +151,25 @@ func (c *Core) listUnacknowledgedSlots() []*slot {
 	return slots
 }
 
+// maybeRequestArrivals pings the followers behind a large proposal, whose check takes longer than its transfer.
+func (c *Core) maybeRequestArrivals(block *Block) {
+	if c.isLarge(block) {
+		status := c.buildStatus()
+		status.Challenge = arrivalPingBit | block.Height<<1
+		c.broadcastMessage(status)
+	}
+}
+
+func (c *Core) recordArrival(from uint8, response uint64) {
+	if s := c.getSlot((response ^ arrivalPingBit) >> 1); s != nil && c.timers.elapsed-s.startedAt <= maxArrivalDelay {
+		s.arrivals |= 1 << from
+	}
+}
+
 // recordAcknowledgements verifies no signature: one of the two senders is honest, and only the rate of proposals depends on it.
 func (c *Core) recordAcknowledgements() {
 	for _, s := range c.listUnacknowledgedSlots() {
-		senders := s.prepares.received | s.partialPrepares.received | 1<<c.index
+		senders := s.prepares.received | s.partialPrepares.received | s.arrivals | 1<<c.index
 		if senders.Len() >= proof.QuorumSize {
 			c.round.acknowledged = acknowledgement{height: s.block.Height, payloadBytes: len(s.block.Payload), delay: c.timers.elapsed - s.startedAt}
 		}
