@@ -66,3 +66,14 @@ each ran with no failed operation and the script's digest. Two changes came from
   chain now weighs a sixteenth. For 1,000 receipts of 100 hops the set-up took 87 s before and 33 s after, one run each on an overloaded machine.
 
 Not done: a smaller record for receipts that never move. It would save under 1 GiB of a run's 29 GiB.
+
+## The tail after an overload
+
+After 60 s at 500,000/s offered on a cluster, the last 30 s saved only 60,000/s, at latencies of 45 s. We suspected the shed queue or the SDK's window. The reports of the six generators show another cause:
+five ended after 75 to 86 s, and the sixth after 114. In the tail its machine was full, with 5.8 cores busy and 1.3 lost to the host. Its reads were late because it had stopped reading its trace at the limit of unfinished operations.
+A generator of 8 cores needs about 5.5 for 80,000/s, so 500,000/s needs eight or more.
+
+That generator also got less than its share during the load, down to 11,000/s beside the others' 50,000, while it had idle cores. **We did not find out why.** In the limiter's model, three clients with a backlog shared one ledger within 16%,
+even if one had 200 ms more latency. An additive term in the window narrowed that a little and raised p99 from 1.45 s to 1.5 or 1.57, so it was not kept.
+
+The schedule lag is a separate effect. The fastest generator's reached 35 s while no transfer took 6 s, because the sales of a hot receipt run one after another.

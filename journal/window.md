@@ -83,7 +83,7 @@ So the leader may have three unexecuted blocks, and a ping behind each large pro
 
 | Acknowledgement | Transfer of 25 ms | 38 ms | 50 ms | 70 ms, which allows 0.51 |
 |---|---|---|---|---|
-| A prepare | 0.74 | not run | not run | 0.48 |
+| A prepare, with two unexecuted blocks | 0.74 | not run | not run | 0.48 |
 | Or any reply to the ping | 0.94 | not run | not run | 0.39, with two view changes |
 | Or a further block only while the links are empty | 0.80 | 0.67 | 0.58 | 0.48 |
 | **Or a reply within 80 ms** | 0.94 | 0.76 | 0.60 | 0.48 |
