@@ -12,8 +12,8 @@ The rules are in [consensus](../docs/consensus.md#window). `experiments/window-m
 | Question | Chosen | Rejected |
 |---|---|---|
 | Invalid signatures under partial checks | Only a block's own partial lock vouches for it. Otherwise a follower checks the rest, and executes again if needed. | A list of invalid signatures in the block. It changes the payload's format, and saves a second execution only under attack. |
-| Locks behind large proposals | At most two blocks [without the acknowledgements of two followers](#a-full-ledger), and one block while those may take over 250 ms | A second connection. A certificate would overtake its block and cause fetches, and pings rely on the order of frames. Votes travel the other way, and never wait behind a proposal. |
-| Depth | The leader proposes while at most two blocks are unexecuted; [at first](#a-full-ledger) it was one. | Filling all eight heights. That moves the queue from the pool into blocks, which a view change must send again. |
+| Locks behind large proposals | At most two blocks [without a lock or other acknowledgement](#a-full-ledger), and one block while those may take over 250 ms | A second connection. A certificate would overtake its block and cause fetches, and pings rely on the order of frames. Votes travel the other way, and never wait behind a proposal. |
+| Depth | The leader proposes while at most one block is unexecuted, or [two with short executions](#a-full-ledger). | Filling all eight heights. That moves the queue from the pool into blocks, which a view change must send again. |
 | A new view's chain | The leader sends the ancestors, and nothing new until the first commit. | Followers fetch what they lack. That saves bytes, and needs a second meaning of a fetch response. |
 | Reports of a lower height than the follower's | The leader collects new reports and repeats its proposal. | Accepting them. A report forgotten in a recovery could then justify a chain across the nonce's barrier. |
 | Votes for a child before its parent's certificate | Allowed, so a lost certificate is made again. | Waiting for the parent's synced certificate. That costs a round trip and a sync per block. Only barriers wait. |
@@ -79,7 +79,7 @@ Prepares of either kind from two followers show that a block has left the links,
 
 On the cluster, counting prepares raised that ledger from 57,000-86,000 requests/s to 79,000-91,000 in one pair of runs, under the same leader. Its host took 0.5 to 1.2 cores in the first and 0.5 to 0.8 in the second, so a part of that is drift.
 Temporary counters then showed that a lock took 120 ms, and not the model's 60. The limit of two still closed the window for 50 to 67% of the time, and the leader's execute stage waited 9 to 14% of it for the decoding of its own block.
-So the leader may have three unexecuted blocks, and a ping behind each large proposal acknowledges it before its check. With 22 ms to check, 36 to execute and 8 for each message, the model gave:
+So the leader may have three unexecuted blocks, and a ping behind each full proposal acknowledges it before its check. With 22 ms to check, 36 to execute and 8 for each message, the model gave:
 
 | Acknowledgement | Transfer of 25 ms | 38 ms | 50 ms | 70 ms, which allows 0.51 |
 |---|---|---|---|---|
@@ -87,6 +87,9 @@ So the leader may have three unexecuted blocks, and a ping behind each large pro
 | Or any reply to the ping | 0.94 | not run | not run | 0.39, with two view changes |
 | Or a further block only while the links are empty | 0.80 | 0.67 | 0.58 | 0.48 |
 | **Or a reply within 80 ms** | 0.94 | 0.76 | 0.60 | 0.48 |
+
+With these rules for all blocks, a small order behind baskets took 1.2 s in the simulator instead of 0.8, because more baskets entered a slow channel before a commit showed it to be full.
+So they apply only from 1 MiB on. The third unexecuted block also needs a last execution of under 100 ms, since a new order waits for it.
 
 ## Distance
 

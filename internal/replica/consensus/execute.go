@@ -68,8 +68,10 @@ func (c *Core) maybeExecuteBlock() bool {
 	private, executed := *block, &executedBlock{block: block}
 	c.executed = append(c.executed, executed)
 	var header proof.Header
+	startedAt := c.timers.elapsed
 	c.runOnStage(eventloop.ExecuteStage, c.isLarge(block), func() { header = c.application.ExecuteBlock(&private) }, func() {
 		executed.header = header
+		c.round.hasShortExecution = isBulk(block) && c.timers.elapsed-startedAt < maxStageDuration
 	})
 	return true
 }

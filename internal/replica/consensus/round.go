@@ -18,6 +18,8 @@ type round struct {
 	probedAt time.Duration
 	// acknowledged is the zero value on a follower.
 	acknowledged acknowledgement
+	// hasShortExecution says whether the last execution was that of a bulk block, and took less than maxStageDuration.
+	hasShortExecution bool
 }
 
 // slot is the state of one block in a round.
@@ -129,6 +131,7 @@ func (c *Core) maybeBroadcastLocks() {
 			if prepares, found := c.collectQuorum(s.getPrepares(isPartial)); found {
 				lock := &Lock{Height: s.block.Height, BlockHash: s.block.Hash(), Prepares: prepares, IsPartial: isPartial}
 				s.lockFrame = c.broadcastMessage(lock)
+				c.acknowledgeSlot(s)
 				chain, _ := c.findChain(lock.Height, lock.BlockHash)
 				c.setLock(lock, chain)
 			}

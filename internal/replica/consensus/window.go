@@ -19,12 +19,15 @@ const (
 	// maxUnacknowledgedBlocks, and only one block in progress while an acknowledgement may take longer than maxAcknowledgementDelay.
 	maxUnacknowledgedBlocks = 2
 	maxAcknowledgementDelay = 250 * time.Millisecond
-	// arrivalPingBit marks the ping that follows a large proposal. Its other bits hold twice the height.
+	// A block below bulkPayloadBytes is acknowledged only by its lock. More of those in progress would
+	// fill a channel with large orders before a commit shows the pool that it must hold them back.
+	bulkPayloadBytes = 1 << 20
+	// arrivalPingBit marks the ping that follows a bulk proposal. Its other bits hold twice the height.
 	arrivalPingBit = 1 << 60
 	// A later reply than maxArrivalDelay shows a queue on the link. More proposals would lengthen it, until the followers suspect the leader.
 	maxArrivalDelay = 80 * time.Millisecond
-	// maxUnexecutedBlocks keeps the leader's execute stage busy while the next block is built and decoded. More would only queue there, and not in the pool.
-	maxUnexecutedBlocks = 3
+	// maxUnexecutedBlocks keeps the leader's execute stage busy. More would only queue there, and not in the pool.
+	maxUnexecutedBlocks = 2
 )
 
 // getOffset returns the index of an uncommitted height in a chain. It is huge for a committed one.
@@ -130,11 +133,19 @@ func (c *Core) isWindowOpen() bool {
 	slots := c.round.slots
 	height := c.getNextHeight() + uint64(len(slots))
 	return len(slots) < c.options.WindowBlocks && c.hasCertificateOfView() && slots[0].isNew && c.predictAcknowledgementDelay() <= maxAcknowledgementDelay &&
-		len(c.listUnacknowledgedSlots()) < maxUnacknowledgedBlocks && height <= c.getExecutedHeight()+maxUnexecutedBlocks && c.canExtendChain()
+		len(c.listUnacknowledgedSlots()) < maxUnacknowledgedBlocks && height <= c.getExecutedHeight()+c.getUnexecutedLimit() && c.canExtendChain()
 }
 
-// acknowledgement describes the leader's last block that has left its links: two followers have sent a prepare of either kind,
-// or answered its ping. Its lock can take much longer, because of the checks and the slowest follower, and the execute stages need the next blocks meanwhile.
+// getUnexecutedLimit allows one more block while an execution may end before the next block is built and decoded.
+func (c *Core) getUnexecutedLimit() uint64 {
+	if c.round.hasShortExecution {
+		return maxUnexecutedBlocks + 1
+	}
+	return maxUnexecutedBlocks
+}
+
+// acknowledgement describes the leader's last block that has left its links. Its lock shows that. So do the prepares of either kind or the ping
+// replies of two followers for a bulk block, whose lock waits for long checks and the slowest follower while the execute stages need the next blocks.
 type acknowledgement struct {
 	height       uint64
 	payloadBytes int
@@ -151,9 +162,11 @@ func (c *Core) listUnacknowledgedSlots() []*slot {
 	return slots
 }
 
-// maybeRequestArrivals pings the followers behind a large proposal, whose check takes longer than its transfer.
+func isBulk(block *Block) bool { return len(block.Payload) >= bulkPayloadBytes }
+
+// maybeRequestArrivals pings the followers behind a bulk proposal, whose check takes longer than its transfer.
 func (c *Core) maybeRequestArrivals(block *Block) {
-	if c.isLarge(block) {
+	if isBulk(block) {
 		status := c.buildStatus()
 		status.Challenge = arrivalPingBit | block.Height<<1
 		c.broadcastMessage(status)
@@ -170,9 +183,15 @@ func (c *Core) recordArrival(from uint8, response uint64) {
 func (c *Core) recordAcknowledgements() {
 	for _, s := range c.listUnacknowledgedSlots() {
 		senders := s.prepares.received | s.partialPrepares.received | s.arrivals | 1<<c.index
-		if senders.Len() >= proof.QuorumSize {
-			c.round.acknowledged = acknowledgement{height: s.block.Height, payloadBytes: len(s.block.Payload), delay: c.timers.elapsed - s.startedAt}
+		if isBulk(s.block) && senders.Len() >= proof.QuorumSize {
+			c.acknowledgeSlot(s)
 		}
+	}
+}
+
+func (c *Core) acknowledgeSlot(s *slot) {
+	if s.block.Height > c.round.acknowledged.height {
+		c.round.acknowledged = acknowledgement{height: s.block.Height, payloadBytes: len(s.block.Payload), delay: c.timers.elapsed - s.startedAt}
 	}
 }
 
