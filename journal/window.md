@@ -91,6 +91,17 @@ So the leader may have three unexecuted blocks, and a ping behind each full prop
 With these rules for all blocks, a small order behind baskets took 1.2 s in the simulator instead of 0.8, because more baskets entered a slow channel before a commit showed it to be full.
 So they apply only from 1 MiB on. The third unexecuted block also needs a last execution of under 100 ms, since a new order waits for it.
 
+On the same cluster, at 400,000 to 500,000/s offered, one run each. The last also has the followers' ping before a partial timeout, and applied the rules to blocks of all sizes. Its generators started 13 to 17 s late, within 4 s of each other.
+
+| Window | Cores that the leader lost | Busiest ledger's requests/s | Saved/s at 450,000 and more offered |
+|---|---|---|---|
+| Two blocks without a lock | 0.5 to 1.2, until it was replaced | 57,000 to 79,000, and up to 104,000 under its successor | 303,000 to 411,000 |
+| Two without two prepares | 0.5 to 0.8 | 79,000 to 91,000 | 367,000 to 397,000 |
+| With the ping and a third unexecuted block | 0 to 0.3, and a follower lost up to 1.3 | 87,000 to 104,000 | 447,000 to 453,000 |
+
+**The leader's host was quieter in the last run, so the gain is overstated.** The counters are better evidence: the limit of two closed the window for 2 to 10% of the time instead of 50 to 54%.
+The leader now waits for its own execution, or for the commits of followers whose execute stages are 79 to 93% busy. So 500,000/s needs faster execution, and the followers' check stages, at 75%, would be next.
+
 ## Distance
 
 In four sites with round trips of 10 to 30 ms, a block took 63 ms, of which 40 are the quorum's round trips. Followers timed out of partial checks 1,200 times a second. A simulated ledger in such sites gave:
