@@ -107,6 +107,46 @@ func FuzzFieldArithmetic(f *testing.F) {
 	})
 }
 
+// The formulas multiply sums that have had no carry, which FuzzFieldArithmetic cannot produce.
+// A rounded or overflowing limb would make the result depend on the limbs that represent a value.
+func FuzzPointFormulas(f *testing.F) {
+	for seed := range uint64(1000) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		for _, b := range requireBackends(t) {
+			random := rand.New(rand.NewPCG(seed, 1))
+			var extreme, reduced [2]pointVector
+			for index := range extreme {
+				for coordinate, vector := range listCoordinates(&extreme[index]) {
+					*vector = generateVector(b, random)
+					for lane := range b.laneCount {
+						b.setLane(listCoordinates(&reduced[index])[coordinate], lane, b.getLane(vector, lane))
+					}
+				}
+			}
+			for _, points := range []*[2]pointVector{&extreme, &reduced} {
+				b.addPoint(&points[0], &points[1])
+				b.doublePoint(&points[1], 1)
+			}
+			for index, name := range []string{"sum", "double"} {
+				for coordinate, vector := range listCoordinates(&extreme[index]) {
+					for lane := range b.laneCount {
+						convertLane(t, b, vector, lane) // It checks the bounds of the limbs.
+						if actual, expected := b.getLane(vector, lane), b.getLane(listCoordinates(&reduced[index])[coordinate], lane); actual != expected {
+							t.Fatalf("%s: coordinate %d of the %s is %x, expected %x", b.name, coordinate, name, actual, expected)
+						}
+					}
+				}
+			}
+		}
+	})
+}
+
+func listCoordinates(p *pointVector) [4]*elementVector {
+	return [...]*elementVector{&p.x, &p.y, &p.z, &p.t}
+}
+
 func FuzzReduceWide(f *testing.F) {
 	modulus := convertUint256(groupOrder)
 	f.Add(bytes.Repeat([]byte{math.MaxUint8}, 64))
