@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/replica"
@@ -36,7 +37,7 @@ type dishonestNetwork struct {
 	*Simulation
 	honest     label.Set
 	checker    *soundness.Checker
-	ledgers    map[*Node]*ledger.Ledger
+	ledgers    map[*Node]*inspectedLedger
 	observer   *channelObserver
 	challenger *gapChallenger
 	orders     []*knownOrder
@@ -48,12 +49,33 @@ type dishonestNetwork struct {
 	retirements map[label.LedgerID][]byte
 	// isAuthorityKeyFixed is set if the run submits requests that the first key of the authority signs.
 	isAuthorityKeyFixed bool
+	// hasInvalidSignatures is set once a lie has had one.
+	hasInvalidSignatures bool
+}
+
+// inspectedLedger is the state of one replica, which includes the blocks that it has executed and not committed.
+type inspectedLedger struct {
+	*ledger.Ledger
+	executor execution.Executor
+	network  *dishonestNetwork
+	// unverifiedHeight is that of the last block that may have run as if an invalid signature were valid.
+	unverifiedHeight uint64
+}
+
+func (l *inspectedLedger) ExecuteBlock(block ledger.BlockContext, requests []ledger.PreparedRequest, batches []ledger.PreparedBatch, output ledger.Output) {
+	isFromLiar := func(batch ledger.PreparedBatch) bool { return l.network.Dishonest.Contains(batch.Sender) }
+	if l.network.hasInvalidSignatures && slices.ContainsFunc(batches, isFromLiar) {
+		l.unverifiedHeight = block.Height
+	} else if l.unverifiedHeight >= block.Height {
+		l.unverifiedHeight = block.Height - 1 // The later blocks have been reverted.
+	}
+	l.executor.ExecuteBlock(block, requests, batches, output)
 }
 
 func newDishonestNetwork(options Options, dishonest label.Set) *dishonestNetwork {
 	d := &dishonestNetwork{
 		honest: label.NewRangeSet(options.LedgerCount).Subtract(dishonest), checker: soundness.NewChecker(),
-		ledgers: map[*Node]*ledger.Ledger{}, recordedEventCounts: map[label.LedgerID]int{}, retirements: map[label.LedgerID][]byte{},
+		ledgers: map[*Node]*inspectedLedger{}, recordedEventCounts: map[label.LedgerID]int{}, retirements: map[label.LedgerID][]byte{},
 	}
 	configureReplica := options.ConfigureReplica
 	options.ConfigureReplica = func(node *Node, config *replica.Config, host replica.Host) replica.Host {
@@ -70,8 +92,8 @@ func newDishonestNetwork(options Options, dishonest label.Set) *dishonestNetwork
 		}
 		newExecutor := config.NewExecutor
 		config.NewExecutor = func(created *ledger.Ledger, store *table.Store) execution.Executor {
-			d.ledgers[node] = created
-			return newExecutor(created, store)
+			d.ledgers[node] = &inspectedLedger{Ledger: created, executor: newExecutor(created, store), network: d}
+			return d.ledgers[node]
 		}
 		return host
 	}
@@ -96,11 +118,16 @@ func runDishonestFaults(seed uint64, trace io.Writer, configure func(*dishonestN
 	d, targets := startDishonestRun(options, label.NewRangeSet(int(seed%3)))
 	defer d.Close()
 	configure(d)
+	return d.Coverage, d.runFaultPhase(targets)
+}
+
+// runFaultPhase also runs the healed phase and its checks.
+func (d *dishonestNetwork) runFaultPhase(targets []target) error {
 	for end := d.elapsed + faultPhase + maxFaultDuration; d.err == nil && d.elapsed <= end; d.RunFor(safetyCheckInterval) {
 		d.checkSafety()
 	}
 	enableRecovery(targets)
-	return d.Coverage, d.finish()
+	return d.finish()
 }
 
 // startDishonestRun issues receipts, and schedules the orders, lies and faults of one faultPhase.
@@ -136,7 +163,17 @@ func (d *dishonestNetwork) scheduleActions(count int, action func()) {
 func (d *dishonestNetwork) findCurrentLedger(id label.LedgerID) *ledger.Ledger {
 	for _, node := range d.Replicas(id) {
 		if node.IsRunning() && node.Status().Height >= d.Height(id) {
-			return d.ledgers[node]
+			return d.ledgers[node].Ledger
+		}
+	}
+	return nil
+}
+
+// findVerifiedLedger is findCurrentLedger without the replicas whose uncommitted blocks may assume that an invalid signature is valid.
+func (d *dishonestNetwork) findVerifiedLedger(id label.LedgerID) *ledger.Ledger {
+	for _, node := range d.Replicas(id) {
+		if height := node.Status().Height; node.IsRunning() && height >= max(d.Height(id), d.ledgers[node].unverifiedHeight) {
+			return d.ledgers[node].Ledger
 		}
 	}
 	return nil
@@ -147,7 +184,7 @@ func (d *dishonestNetwork) findCurrentLedger(id label.LedgerID) *ledger.Ledger {
 func (d *dishonestNetwork) checkSafety() soundness.Ledgers {
 	current := soundness.Ledgers{}
 	for id := range d.honest.All() {
-		current[id] = d.findCurrentLedger(id)
+		current[id] = d.findVerifiedLedger(id)
 		if current[id] == nil {
 			return nil
 		}

@@ -54,6 +54,12 @@ func (d *dishonestNetwork) drawForgedOrder(destination label.LedgerID, state rec
 	order := d.drawOrder(destination, state)
 	if isAuthorized {
 		d.signOrder(order)
+	} else if order.id[len(order.id)-1]%4 > 0 {
+		// An Export without signatures is malformed, so only these reach the checks that the replicas divide.
+		d.hasInvalidSignatures = true
+		for _, owner := range order.request.Order.AppendSigners(nil) {
+			order.request.Signatures = append(order.request.Signatures, SignAs(owner, receipt.OrderID{}))
+		}
 	}
 	return order.convertForLie()
 }

@@ -8,7 +8,7 @@ import (
 
 // TestPlantedBugs requires random seeds, or the named scenario, to catch each bug.
 func TestPlantedBugs(t *testing.T) {
-	const randomSeeds = "TestSeeds"
+	const randomSeeds, forgerySeeds = "TestSeeds", "TestForgedSignatureSeeds"
 	var bugs []planted.Bug
 	for _, bug := range []struct{ name, test, file, correct, defective string }{
 		{"vote_before_sync", randomSeeds, "../../replica/consensus/log.go", "\tif err := log.Sync()",
@@ -27,6 +27,9 @@ func TestPlantedBugs(t *testing.T) {
 		{"window_lock_height_ignored", "TestWindowSeeds", "../../replica/consensus/block.go", " || l.View() == other.View() && l.Height > other.Height", ""},
 		{"window_key_change_is_no_barrier", "TestWindowSeeds", "../../replica/blockdata/barrier.go", "kind == message.RequestChangeReplicaKeys || ", ""},
 		{"window_lost_certificate_awaited", "TestWindowSeeds", "../../replica/consensus/catchup.go", "return chain == nil", "return chain == nil || true"},
+		{"followers_omit_one_request_part", forgerySeeds, "../../replica/consensus/partial.go", "AllParts &^ c.getRequestPart(1)", "AllParts &^ 1"},
+		{"one_follower_checks_messages", forgerySeeds, "../../replica/consensus/partial.go", "MessageParts&^(requestPart<<FollowerCount)", "requestPart<<FollowerCount"},
+		{"messages_never_checked", forgerySeeds, "../../replica/execution/parts.go", "if parts.Contains(index) {", "if (parts & consensus.RequestParts).Contains(index) {"},
 		{"reported_lock_ignored", randomSeeds, "../../replica/consensus/report.go", "if report.Lock.outranks(highest) {", "if report.Lock == nil {"},
 		{"certificate_not_verified", randomSeeds, "../../replica/consensus/commit.go", "if !c.verifyCertificate(certified) {", "if false {"},
 		{"no_censorship_timer", randomSeeds, "../../replica/consensus/timers.go",
@@ -55,7 +58,10 @@ func TestPlantedBugs(t *testing.T) {
 	} {
 		bugs = append(bugs, planted.Bug{
 			Name: bug.name, File: bug.file, Old: bug.correct, New: bug.defective,
-			TestArguments:  []string{".", "-timeout", "1h", "-run", bug.test, "-seeds", "2000", "-old-disk-seeds", "500", "-large-block-seeds", "2000", "-window-seeds", "2000"},
+			TestArguments: []string{
+				".", "-timeout", "1h", "-run", bug.test,
+				"-seeds", "2000", "-old-disk-seeds", "500", "-large-block-seeds", "2000", "-window-seeds", "2000", "-forgery-seeds", "500",
+			},
 			ExpectedOutput: ErrViolation.Error(),
 		})
 	}
