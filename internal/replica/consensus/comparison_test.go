@@ -124,3 +124,28 @@ func TestLaggingFollowerDoesNotTakeItselfForFast(t *testing.T) {
 		}
 	}
 }
+
+// Replicas 1 and 2 cannot reach each other, so each takes the liar for the only other follower. Only leader 0 can commit without it.
+func TestLiarDoesNotStopALedgerWithACutBetweenFollowers(t *testing.T) {
+	t.Parallel()
+	const interval, inputCount = 50 * time.Millisecond, 1200
+	c := newCluster(t)
+	liar := c.nodes[3]
+	isBlocked := func(sent envelope) bool {
+		kind := sent.message.kind()
+		return 1<<sent.from.index|1<<sent.to.index == 0b0110 || sent.from == liar && kind != kindStatus && kind != kindSuspicion
+	}
+	for index := range inputCount {
+		for _, n := range c.nodes {
+			n.application.addInput(fmt.Sprint(index), c.now)
+			n.tick()
+		}
+		view := c.nodes[0].core.View()
+		liar.core.state.RequestedView = max(liar.core.state.RequestedView, view+1)
+		liar.core.broadcastMessage(&Suspicion{View: view, Delay: time.Hour})
+		c.runFor(interval, isBlocked)
+	}
+	if core := c.nodes[0].core; core.CommittedHeight() < inputCount*3/4 {
+		t.Errorf("the height is %d in view %d, expected at least %d", core.CommittedHeight(), core.View(), inputCount*3/4)
+	}
+}

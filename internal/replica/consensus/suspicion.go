@@ -86,9 +86,10 @@ func (c *Core) findOnlyOtherFollower() (index uint8, found bool) {
 
 // confirmsPeerSuspicion reports whether the only other follower has waited much longer than this one has worked.
 // A slow link from the leader delays the start of this replica's rounds, so it cannot see them as slow.
-// A liar gains nothing, because a follower that each quorum needs could also stall the ledger.
+// The third follower may be absent only for this one, and the other may lie. So each view first gets the time that a true suspicion needs.
 func (c *Core) confirmsPeerSuspicion() bool {
 	index, found := c.findOnlyOtherFollower()
 	recorded := &c.monitor.suspicions[index]
-	return found && recorded.View == c.state.View && recorded.expiry > c.timers.elapsed && recorded.Delay > 2*c.monitor.workTime
+	isDue := c.timers.elapsed-c.timers.viewStart >= slowPeriod<<c.monitor.backoffCount
+	return found && isDue && recorded.View == c.state.View && recorded.expiry > c.timers.elapsed && recorded.Delay > 2*c.monitor.workTime
 }
