@@ -20,7 +20,8 @@ import (
 )
 
 // In an upgraded network any ledger can claim to have issued an ID, because an earlier ID names no home. A record's
-// first issuer stands in for the home once every other ledger is ruled out: by its registry, or by its ID list while it is down.
+// first issuer stands in for the home once every other ledger is ruled out: by its registry, or by its ID list while it is down
+// or its registry has gaps. A gap matters only during an outage, because the real receipt's controller otherwise shows it.
 
 // getHome returns the issuer whose registry must have the state of the live view.
 func (c *Client) getHome(view *message.ReceiptView) label.LedgerID {
@@ -41,43 +42,79 @@ func (c *Client) markContestedIDs(ctx context.Context, records []*Receipt) {
 		ids[index], unavailable = record.State.ID, unavailable.Union(record.Unavailable)
 	}
 	trusted := c.listTrustedLedgers()
-	issued, answered := c.readRegistries(ctx, trusted.Subtract(unavailable), ids)
-	unavailable = trusted.Subtract(answered)
-	nonIssuers := c.listNonIssuers(ctx, unavailable, ids)
+	registries := c.readRegistries(ctx, trusted.Subtract(unavailable), trusted.Intersect(unavailable), ids)
+	unavailable = trusted.Subtract(registries.answered)
+	nonIssuers := c.listNonIssuers(ctx, unavailable.Union(registries.lackingEarlierIDs), ids)
 	for index, record := range records {
 		record.Unavailable = record.Unavailable.Union(unavailable.Subtract(label.NewSet(record.Ledger)))
-		hasOtherAsset := slices.ContainsFunc(issued[ids[index]], func(state *receipt.State) bool { return !state.HasSameAsset(&record.State) })
-		record.IsControllerUnverified = record.IsControllerUnverified || hasOtherAsset || !unavailable.IsSubsetOf(nonIssuers[index])
+		hasOtherAsset := slices.ContainsFunc(registries.issued[ids[index]], func(state *receipt.State) bool { return !state.HasSameAsset(&record.State) })
+		withGaps := registries.lackingEarlierIDs.Union(registries.lackingOutputs.Intersect(label.NewSet(ids[index].GetHome())))
+		possibleIssuers := unavailable.Union(withGaps.Subtract(registries.registrars[ids[index]].Union(label.NewSet(c.getHome(&record.ReceiptView)))))
+		record.IsControllerUnverified = record.IsControllerUnverified || hasOtherAsset || !possibleIssuers.IsSubsetOf(nonIssuers[index])
 	}
 }
 
-// readRegistries returns the states that ledgers have registered under ids, and the ledgers that answered.
-func (c *Client) readRegistries(ctx context.Context, ledgers label.Set, ids []receipt.ID) (issued map[receipt.ID][]*receipt.State, answered label.Set) {
+// registryAnswers holds the states that the answered ledgers have registered, and those ledgers that have each of api.RegistryGaps.
+type registryAnswers struct {
+	issued                                      map[receipt.ID][]*receipt.State
+	registrars                                  map[receipt.ID]label.Set
+	answered, lackingEarlierIDs, lackingOutputs label.Set
+}
+
+// readRegistries asks ledgers for their entries of ids and, unless unavailable is empty, for their gaps.
+func (c *Client) readRegistries(ctx context.Context, ledgers, unavailable label.Set, ids []receipt.ID) (registries registryAnswers) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	responses := callLedgers(ledgers, func(ledger label.LedgerID) ([]message.ReceiptView, error) {
-		return c.readViews(ledger, ids, &readCall{ctx: ctx, prefersRegistry: true, endsOnOutage: true, knownIndexes: []int{}})
+	var homes label.Set
+	for _, id := range ids {
+		homes.Add(id.GetHome())
+	}
+	type answer struct {
+		gaps  api.RegistryGaps
+		views []message.ReceiptView
+	}
+	responses := callLedgers(ledgers, func(ledger label.LedgerID) (result answer, err error) {
+		var query api.RegistryGapsQuery
+		if homes.Contains(ledger) { // An output's ID names its issuer.
+			query.Unavailable = unavailable
+		}
+		if !unavailable.IsEmpty() { // This precedes the read, since a gap can close between the two.
+			queryContext, cancelQuery := context.WithTimeout(ctx, taintTimeout)
+			result.gaps, err = queryMatchingJSON[api.RegistryGaps](queryContext, c, ledger, api.QueryRegistryGaps, encodeQuery(query))
+			cancelQuery()
+		}
+		if err == nil {
+			result.views, err = c.readViews(ledger, ids, &readCall{ctx: ctx, prefersRegistry: true, endsOnOutage: true, knownIndexes: []int{}})
+		}
+		return result, err
 	})
-	issued = map[receipt.ID][]*receipt.State{}
+	registries.issued, registries.registrars = map[receipt.ID][]*receipt.State{}, map[receipt.ID]label.Set{}
 	var gracePeriod <-chan time.Time
 	for range cap(responses) {
 		select {
 		case <-gracePeriod:
-			return issued, answered
+			return registries
 		case response := <-responses:
 			if response.err != nil {
 				continue
 			}
-			answered.Add(response.ledger)
-			for index := range response.value {
-				if view := &response.value[index]; isRegisteredBy(view, response.ledger) {
-					issued[view.State.ID] = append(issued[view.State.ID], &view.State)
+			registries.answered.Add(response.ledger)
+			if response.value.gaps.LacksEarlierIDs {
+				registries.lackingEarlierIDs.Add(response.ledger)
+			}
+			if response.value.gaps.LacksOutputs {
+				registries.lackingOutputs.Add(response.ledger)
+			}
+			for index := range response.value.views {
+				if view := &response.value.views[index]; isRegisteredBy(view, response.ledger) {
+					registries.issued[view.State.ID] = append(registries.issued[view.State.ID], &view.State)
+					registries.registrars[view.State.ID] = registries.registrars[view.State.ID].Union(label.NewSet(response.ledger))
 				}
 			}
 			gracePeriod = time.After(c.recordGracePeriod)
 		}
 	}
-	return issued, answered
+	return registries
 }
 
 // listNonIssuers returns, for each of ids, those of issuers that have provably not issued it.

@@ -31,8 +31,12 @@ func (n *fakeNetwork) encodeIDList(author proof.ReplicaID, query api.IDListQuery
 	return encodeQuery(result)
 }
 
+// scriptIDLists also reports registries without gaps.
 func scriptIDLists(answer func(mirror proof.ReplicaID, query api.IDListQuery) []byte) func(proof.ReplicaID, *api.Query) []byte {
 	return func(replica proof.ReplicaID, query *api.Query) []byte {
+		if query.Kind == api.QueryRegistryGaps {
+			return encodeQuery(api.RegistryGaps{})
+		}
 		var parameters api.IDListQuery
 		if query.Kind != api.QueryIDList || json.Unmarshal(query.Body, &parameters) != nil {
 			return nil
@@ -107,6 +111,56 @@ func TestLiarDoesNotPassForTheIssuerInAnUpgradedNetwork(t *testing.T) {
 			network.setScript(script)
 			found, err := network.client.FindReceipts(newContext(t, hangTimeout), test.id)
 			if err != nil && !errors.Is(err, ErrTaintUnverified) || !found[0].IsControllerUnverified {
+				t.Fatalf("result is %+v with error %v, expected an unverified record", found, err)
+			}
+		})
+	}
+}
+
+func TestLiarDoesNotPassForAnIssuerWhoseRegistryHasGaps(t *testing.T) {
+	// The real receipt is from sourceLedger, whose registry lacks it, and rests at destinationLedger, which is down.
+	for name, test := range map[string]struct {
+		id                        receipt.ID
+		gaps                      api.RegistryGaps
+		hasList, isListed, isReal bool
+	}{
+		"unlocated digest":                      {id: earlierID, gaps: api.RegistryGaps{LacksEarlierIDs: true}},
+		"located digest":                        {id: earlierID, gaps: api.RegistryGaps{LacksEarlierIDs: true}, hasList: true, isListed: true},
+		"located digest that names its issuer":  {id: homeID, gaps: api.RegistryGaps{LacksEarlierIDs: true}, hasList: true},
+		"unregistered output":                   {id: homeID, gaps: api.RegistryGaps{LacksOutputs: true}, hasList: true},
+		"real ID that the converting one lacks": {id: earlierID, gaps: api.RegistryGaps{LacksEarlierIDs: true}, hasList: true, isReal: true},
+		"real ID that names no such output":     {id: earlierID, gaps: api.RegistryGaps{LacksOutputs: true}, isReal: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := startFakeLedgers(t, receipt.NetworkID{1}, 4)
+			network.client.recordGracePeriod = 4 * recordGracePeriod
+			claimed := network.newConfirmedView(0, thirdLedger, thirdLedger)
+			claimed.State.ID = test.id
+			script := newHomeScript(label.NewSet(destinationLedger), claimed, claimed)
+			answerLists := scriptIDLists(func(mirror proof.ReplicaID, query api.IDListQuery) []byte {
+				switch author := (proof.ReplicaID{Ledger: query.Issuer, Index: mirror.Index}); {
+				case query.Issuer == sourceLedger && !test.hasList:
+					return nil
+				case query.Issuer == sourceLedger && test.isListed:
+					return network.encodeIDList(author, query, test.id)
+				default:
+					return network.encodeIDList(author, query)
+				}
+			})
+			script.query = func(replica proof.ReplicaID, query *api.Query) []byte {
+				if query.Kind == api.QueryRegistryGaps && replica.Ledger == sourceLedger {
+					return encodeQuery(test.gaps)
+				}
+				return answerLists(replica, query)
+			}
+			network.setScript(script)
+			if test.isReal {
+				network.findVerifiedReceipt(t, test.id)
+				return
+			}
+			found, err := network.client.FindReceipts(newContext(t, hangTimeout), test.id)
+			if err != nil || !found[0].IsControllerUnverified {
 				t.Fatalf("result is %+v with error %v, expected an unverified record", found, err)
 			}
 		})

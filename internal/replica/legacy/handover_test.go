@@ -76,6 +76,23 @@ func (m *member) executeBlock(rulesVersion uint8, requests [][]byte, batches []l
 		m.network.t.Fatal(err)
 	}
 	m.checkIDList()
+	m.checkEarlierIDsAreReadable()
+}
+
+// checkEarlierIDsAreReadable requires a registry that reports no gap to have each live ID of earlier rules.
+func (m *member) checkEarlierIDsAreReadable() {
+	if m.network.earlierIDs == nil || !m.live.HasReadableEarlierIDs() {
+		return
+	}
+	for id, state := range m.network.expected {
+		if !m.network.earlierIDs[id] || !state.Backing.Contains(m.id) {
+			continue
+		}
+		_, hasEntry := m.live.AppendEntryView(nil, id)
+		if view, err := message.ParseReceiptView(m.live.AppendReceiptView(nil, id, false)); !hasEntry && (err != nil || !view.Status.IsLive()) {
+			m.network.t.Fatalf("issuer %d reports no gap, but its registry lacks receipt %v", m.id, id)
+		}
+	}
 }
 
 // checkIDList requires the earliest list that a replica could sign to have each live ID of earlier rules, also one that is created later.
@@ -289,8 +306,8 @@ func (n *network) checkAtRest() {
 // checkRegistries requires each issuer to know the states of its backing at other ledgers, as a retirement needs.
 func (n *network) checkRegistries() {
 	for _, m := range n.members[:issuerCount] {
-		if m.listedIDs == nil {
-			n.t.Errorf("issuer %d cannot list its IDs", m.id)
+		if m.listedIDs == nil || !m.live.HasReadableEarlierIDs() {
+			n.t.Errorf("issuer %d cannot list its IDs, or reports a gap", m.id)
 		}
 		expected := slices.DeleteFunc(n.listStates(), func(state receipt.State) bool { return state.Controller == m.id || !state.Backing.Contains(m.id) })
 		knownCount := 0
@@ -447,6 +464,7 @@ func TestHandoverCatchesPlantedBugs(t *testing.T) {
 		{Name: "keeps_exported_pins", File: "upgrade_block.go", Old: "l.unpinHeight(binary.BigEndian.Uint64(height))", New: "_ = binary.BigEndian.Uint64(height)", ExpectedOutput: "pins height"},
 		{Name: "keeps_preimages", File: "../ledger/issuer/state_report.go", Old: " && r.convertPreimages()", New: "", ExpectedOutput: "states, and has"},
 		{Name: "lists_before_all_upgrades", File: "../ledger/issuer/read_homeless.go", Old: "(peer) < homeRulesVersion", New: "(peer) > homeRulesVersion", ExpectedOutput: "lacks receipt"},
+		{Name: "reads_before_conversion", File: "../ledger/issuer/read_homeless.go", Old: "r.digests.Len() == 0 && ", New: "", ExpectedOutput: "reports no gap"},
 		{Name: "lists_before_all_reports", File: "../ledger/issuer/read_homeless.go", Old: "return areAllLocated", New: "return areAllLocated || true", ExpectedOutput: "lacks receipt"},
 	}
 	for index := range bugs {

@@ -28,3 +28,11 @@ func (s *Service) handleIDList(q request, parameters api.IDListQuery) (response,
 		return json.Marshal(result)
 	}}, nil
 }
+
+func (s *Service) handleRegistryGaps(q request, parameters api.RegistryGapsQuery) (response, error) {
+	lacksOutputs, reservationCount := s.config.Ledger.MayLackSoldOutputs(parameters.Unavailable)
+	q.meter.addWork(reservationCount, recordCost)
+	// A newly admitted ledger has no block, and so neither receipts nor an ID list.
+	lacksEarlierIDs := s.config.Engine.CommittedHeight() > 0 && !s.config.Ledger.HasReadableEarlierIDs()
+	return newJSONResponse(api.RegistryGaps{LacksEarlierIDs: lacksEarlierIDs, LacksOutputs: lacksOutputs}), nil
+}

@@ -62,6 +62,7 @@ var definitions = map[string]definition{
 	api.QueryRegistration:     {roleAny, costState | costTables, (*Service).handleRegistration},
 	api.QueryInputs:           {roleAny, costState | costTables, (*Service).handleInputs},
 	api.QueryIDList:           {roleAny, costArchive, decodeJSON((*Service).handleIDList)},
+	api.QueryRegistryGaps:     {roleAny, costState | costTables, decodeJSON((*Service).handleRegistryGaps)},
 	api.QueryRequest:          {roleAny, costState | costArchive, (*Service).handleRequest},
 	api.QueryPartialOrder:     {roleAny, costState | costArchive, (*Service).handlePartialOrder},
 	api.QueryExport:           {roleAny, costState | costArchive, (*Service).handleExport},

@@ -1,6 +1,7 @@
 package issuer
 
 import (
+	"github.com/tevora-clearing/tessera/internal/common/codec"
 	"github.com/tevora-clearing/tessera/internal/replica/ledger/state"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/receipt"
@@ -37,6 +38,31 @@ func (r *Registry) ScanHomelessIDs(visit func(id []byte)) (isComplete bool) {
 		return true
 	})
 	return true
+}
+
+// HasReadableEarlierIDs reports whether each unspent ID of earlier rules has an entry or a record.
+func (r *Registry) HasReadableEarlierIDs() bool { return r.digests.Len() == 0 && r.knowsAllEarlierIDs() }
+
+// MayLackSoldOutputs reports whether one of ledgers can have saved a fast sale of an output that this issuer has not registered.
+// It visits reservationCount reservations.
+func (r *Registry) MayLackSoldOutputs(ledgers label.Set) (mayLack bool, reservationCount int) {
+	if ledgers.IsEmpty() || r.entries.Heads.Len() == 0 {
+		return false, 0
+	}
+	r.shared.RefreshCache()
+	for ledger := range ledgers.All() {
+		if policy := &r.shared.Policies[ledger]; !policy.RequireConfirmed || !policy.AcceptedSources.IsEmpty() {
+			return true, 0
+		}
+	}
+	// At any other ledger, a sale needs a reservation.
+	var outline orderOutline
+	_, hasNone := r.reservations.Scan(0, func(_, value []byte) bool {
+		reader := codec.NewReader(value)
+		outline.decode(&reader)
+		return outline.mode != receipt.ModeFast || !ledgers.Contains(outline.destination)
+	})
+	return !hasNone, r.reservations.Len()
 }
 
 // knowsAllEarlierIDs relies on the order of channels: a ledger's Announcement follows all that it has settled under earlier rules.
