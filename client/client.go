@@ -87,6 +87,8 @@ type Client struct {
 	faults         *faultMonitor
 	reservations   reservationTable
 	feedWatcher    *following.Watcher
+	// hasConnected is set once any replica has responded.
+	hasConnected atomic.Bool
 	// panelOrder is a permutation of all ledger numbers.
 	panelOrder []int
 	// monitorCount counts the calls of monitorLedgers.

@@ -65,6 +65,10 @@ func (s *session) beginAttempt(replica *stream, cancel context.CancelFunc) endpo
 func (s *session) handleConnection(replica *stream, roundTrip time.Duration) {
 	s.lock()
 	defer s.unlock()
+	if !replica.hasConnected {
+		replica.hasConnected = true
+		s.client.extendFirstPolls()
+	}
 	s.machine.Pacer.AddRoundTripSample(roundTrip)
 	s.setStreamError(replica, nil)
 }

@@ -70,6 +70,9 @@ func isLater(view, other *message.ReceiptView) bool {
 // If the receipt was exported to a ledger that does not answer, a record elsewhere
 // needs its issuer's confirmation. Without that, FindReceipts waits for that ledger.
 func (c *Client) FindReceipts(ctx context.Context, ids ...receipt.ID) ([]Receipt, error) {
+	// The reports come first, so that the handshakes count against no grace period of the search.
+	ledgers := c.keyring.RemainingLedgers()
+	reported := ledgers.Subtract(c.waitForAllReports(ctx, ledgers))
 	results, err := c.searchLedgers(ctx, ids, c.searchHomesAndPanel, c.searchAllLedgersAndHomes)
 	if err == nil {
 		err = c.checkCreations(ctx, results)
@@ -77,7 +80,7 @@ func (c *Client) FindReceipts(ctx context.Context, ids ...receipt.ID) ([]Receipt
 	if err != nil {
 		return nil, err
 	}
-	return results, c.AddTaint(ctx, results)
+	return results, c.addTaintOfOtherLedgers(ctx, results, reported)
 }
 
 // LocateReceipts is FindReceipts without the other ledgers, and with only the taint that the

@@ -193,10 +193,9 @@ func TestLocateContactsFewLedgersAndShowsTheirEvidence(t *testing.T) {
 	}
 }
 
-func TestSearchDoesNotAwaitASilentLedger(t *testing.T) {
+func TestOnlyTheFirstSearchAwaitsASilentLedger(t *testing.T) {
 	t.Parallel()
 	network := startHomeNetwork(t, 3)
-	network.client.recordGracePeriod = hangTimeout // A search that waits for that period fails.
 	view := network.newConfirmedView(1, sourceLedger, destinationLedger)
 	var pause sync.RWMutex
 	pause.Lock()
@@ -211,7 +210,11 @@ func TestSearchDoesNotAwaitASilentLedger(t *testing.T) {
 	}
 	network.setScript(script)
 	network.findVerifiedReceipt(t, homeID)
-	network.client.activeGracePeriod = hangTimeout // Only the first search may wait for that one.
+	// A search that waits for either period now fails. The poll keeps its age relative to the second.
+	network.client.activeGracePeriod, network.client.recordGracePeriod = hangTimeout, hangTimeout
+	silent := network.client.getSession(thirdLedger)
+	silent.polledAt.Add(int64(recordGracePeriod - hangTimeout))
+	silent.pollExtendedAt.Add(int64(recordGracePeriod - hangTimeout))
 	if found := network.findVerifiedReceipt(t, homeID); !found.Unavailable.Contains(thirdLedger) {
 		t.Fatalf("unavailable ledgers are %v, expected %d", found.Unavailable, thirdLedger)
 	}
@@ -306,6 +309,36 @@ func TestSearchShowsEvidenceOfADistantLedger(t *testing.T) {
 		if ctx.Err() != nil {
 			t.Fatalf("result is %+v with error %v, expected a taint by %d", found, err, destinationLedger)
 		}
+	}
+}
+
+func TestSearchShowsEvidenceOfABusyLedger(t *testing.T) {
+	t.Parallel()
+	network := startHomeNetwork(t, 3)
+	network.client.recordGracePeriod = hangTimeout
+	network.roundTrips[thirdLedger].Store(int64(activeGracePeriod * 3 / 2))
+	network.scriptWitness(thirdLedger)
+	found, err := network.client.FindReceipts(newContext(t, hangTimeout), homeID)
+	if err != nil || found[0].TaintedBy != label.NewSet(destinationLedger) {
+		t.Fatalf("result is %+v with error %v, expected a taint by %d", found, err, destinationLedger)
+	}
+}
+
+func TestSlowHandshakesAreNoOutage(t *testing.T) {
+	t.Parallel()
+	const ledgerCount, step = 5, recordGracePeriod / 3
+	network := startHomeNetwork(t, ledgerCount)
+	view := network.newConfirmedView(1, sourceLedger, destinationLedger)
+	script, startTime := newHomeScript(label.Set{}, view, view), time.Now()
+	// The ledgers respond one after another, and the home last.
+	script.exchange = func(replica proof.ReplicaID, _ *api.RequestBatch, _ *api.ResponseBatch) error {
+		time.Sleep(time.Until(startTime.Add(time.Duration(ledgerCount-1-replica.Ledger) * step)))
+		return nil
+	}
+	network.setScript(script)
+	found, err := network.client.FindReceipts(newContext(t, hangTimeout), homeID)
+	if err != nil || found[0].IsControllerUnverified || found[0].IsTaintUnverified {
+		t.Fatalf("result is %+v with error %v, expected a verified receipt", found, err)
 	}
 }
 

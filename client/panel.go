@@ -73,49 +73,41 @@ func callWithGracePeriod[T any](ctx context.Context, c *Client, ledgers label.Se
 	return answers, unavailable
 }
 
-// collectReports returns those of ledgers that give no report within reportLifetime.
-func (c *Client) collectReports(ctx context.Context, ledgers label.Set) label.Set {
-	now, outdated := time.Since(clockOrigin), ledgers
+// listOutdatedLedgers returns those of ledgers that have no report within reportLifetime.
+func (c *Client) listOutdatedLedgers(ledgers label.Set) (outdated label.Set) {
+	now := time.Since(clockOrigin)
 	for ledger := range ledgers.All() {
-		if c.getSession(ledger).getReportAge(now) <= reportLifetime {
-			outdated.Remove(ledger)
+		if c.getSession(ledger).getReportAge(now) > reportLifetime {
+			outdated.Add(ledger)
 		}
 	}
+	return outdated
+}
+
+// collectReports waits for the reports of those of ledgers that answer promptly.
+func (c *Client) collectReports(ctx context.Context, ledgers label.Set) {
+	outdated := c.listOutdatedLedgers(ledgers)
 	recentCount := ledgers.Len() - outdated.Len()
-	_, unavailable := callWithGracePeriod(ctx, c, outdated, minPanelAnswers-recentCount, func(ctx context.Context, ledger label.LedgerID) (struct{}, error) {
+	callWithGracePeriod(ctx, c, outdated, minPanelAnswers-recentCount, func(ctx context.Context, ledger label.LedgerID) (struct{}, error) {
 		return struct{}{}, c.getSession(ledger).waitForReports(ctx, reportLifetime)
 	})
-	return unavailable
 }
 
-// collectAllReports is collectReports for all ledgers, but also waits for the handshakes of a distant one, which take several round trips.
-func (c *Client) collectAllReports(ctx context.Context) label.Set {
-	unavailable := c.collectReports(ctx, c.keyring.RemainingLedgers())
-	responses := callLedgers(unavailable, func(ledger label.LedgerID) (struct{}, error) {
-		return struct{}{}, c.getSession(ledger).waitForReportsWhileReceiving(ctx)
+// waitForAllReports returns those of ledgers that give no report within reportLifetime. Unlike collectReports, it waits
+// for each until it is unresponsive, because a busy or distant ledger can have the only evidence.
+func (c *Client) waitForAllReports(ctx context.Context, ledgers label.Set) (unavailable label.Set) {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline { // A silent ledger must leave time for the rest of the call.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	responses := callLedgers(c.listOutdatedLedgers(ledgers), func(ledger label.LedgerID) (struct{}, error) {
+		return struct{}{}, c.getSession(ledger).waitForReports(ctx, reportLifetime)
 	})
 	for range cap(responses) {
-		if response := <-responses; response.err == nil {
-			unavailable.Remove(response.ledger)
+		if response := <-responses; response.err != nil {
+			unavailable.Add(response.ledger)
 		}
 	}
 	return unavailable
-}
-
-// waitForReportsWhileReceiving is waitForReports, but also fails once no replica has sent anything for activeGracePeriod.
-func (s *session) waitForReportsWhileReceiving(ctx context.Context) error {
-	for {
-		var receivedAt time.Duration
-		for _, replica := range s.streams {
-			receivedAt = max(receivedAt, time.Duration(replica.receivedAt.Load()))
-		}
-		timeout := receivedAt + activeGracePeriod - time.Since(clockOrigin)
-		attemptContext, cancel := context.WithTimeout(ctx, timeout)
-		err := s.waitForReports(attemptContext, reportLifetime)
-		isFinal := err == nil || timeout <= 0 || attemptContext.Err() == nil || ctx.Err() != nil
-		cancel()
-		if isFinal {
-			return err
-		}
-	}
 }

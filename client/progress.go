@@ -47,16 +47,15 @@ func (d *stallDetector) addSample(receivedBytes uint64, upload uploadSample) (is
 // progressConn counts the bytes that it transfers, and closes itself after stallTimeout without progress in either direction.
 type progressConn struct {
 	net.Conn
-	replica      *stream
-	sampleUpload func() uploadSample
-	hasWritten   atomic.Bool // since the last sample
-	isClosed     atomic.Bool
-	detector     stallDetector
+	receivedBytes *atomic.Uint64
+	sampleUpload  func() uploadSample
+	hasWritten    atomic.Bool // since the last sample
+	isClosed      atomic.Bool
+	detector      stallDetector
 }
 
-func monitorProgress(connection net.Conn, replica *stream, sampleUpload func() uploadSample) net.Conn {
-	monitored := &progressConn{Conn: connection, replica: replica, sampleUpload: sampleUpload}
-	replica.receivedAt.Store(int64(time.Since(clockOrigin)))
+func monitorProgress(connection net.Conn, receivedBytes *atomic.Uint64, sampleUpload func() uploadSample) net.Conn {
+	monitored := &progressConn{Conn: connection, receivedBytes: receivedBytes, sampleUpload: sampleUpload}
 	monitored.scheduleSample()
 	return monitored
 }
@@ -68,7 +67,7 @@ func (c *progressConn) scheduleSample() {
 		if c.hasWritten.Swap(false) || upload.hasBacklog { // Otherwise it cannot have changed.
 			upload = c.sampleUpload()
 		}
-		if c.detector.addSample(c.replica.receivedBytes.Load(), upload) {
+		if c.detector.addSample(c.receivedBytes.Load(), upload) {
 			_ = c.Close() // It fails only if the connection is already closed.
 		} else if !c.isClosed.Load() {
 			c.scheduleSample()
@@ -78,8 +77,7 @@ func (c *progressConn) scheduleSample() {
 
 func (c *progressConn) Read(data []byte) (int, error) {
 	byteCount, err := c.Conn.Read(data)
-	c.replica.receivedBytes.Add(uint64(byteCount))
-	c.replica.receivedAt.Store(int64(time.Since(clockOrigin)))
+	c.receivedBytes.Add(uint64(byteCount))
 	return byteCount, err
 }
 

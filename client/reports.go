@@ -69,10 +69,22 @@ func (s *session) getReportAge(now time.Duration) time.Duration {
 	return now - time.Duration(s.reportedAt.Load())
 }
 
+// extendFirstPolls restarts the age of each first poll that is not overdue. A client that is short of CPU time or bandwidth
+// finishes its handshakes late, and must not take that for outages. It needs no lock.
+func (c *Client) extendFirstPolls() {
+	now := time.Since(clockOrigin)
+	isFirst := !c.hasConnected.Swap(true)
+	for _, s := range c.listSessions() {
+		if s.reportedAt.Load() <= 0 && (isFirst || s.getPollAge(now) < c.recordGracePeriod) {
+			s.pollExtendedAt.Store(int64(now))
+		}
+	}
+}
+
 // getPollAge returns how long no quorum has answered a poll, or 0. It needs no lock.
 func (s *session) getPollAge(now time.Duration) time.Duration {
 	if polledAt := s.polledAt.Load(); polledAt != 0 {
-		return now - time.Duration(polledAt)
+		return now - time.Duration(max(polledAt, s.pollExtendedAt.Load()))
 	}
 	return 0
 }

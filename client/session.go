@@ -46,6 +46,7 @@ type session struct {
 	certifiedHeight     atomic.Uint64
 	reportedAt          atomic.Int64 // the time since which a quorum has sent a fault report
 	polledAt            atomic.Int64 // the time of the oldest poll that no quorum has answered, or 0
+	pollExtendedAt      atomic.Int64 // the time from which extendFirstPolls has restarted the age of the first poll
 	isLate              atomic.Bool  // a callWithGracePeriod has ended without this ledger since its last report
 	readyAt             atomic.Int64 // when the last readinessCheck passed, or 0 if it failed or a quorum was lost since
 	readinessCheckedAt  atomic.Int64 // when isReady last started a check

@@ -56,11 +56,10 @@ type stream struct {
 	queued  api.EncodedRequests
 	flushed chan struct{} // signals that queued is due
 	// refreshedAt is when the keys query was last queued.
-	refreshedAt time.Duration
+	refreshedAt  time.Duration
+	hasConnected bool
 	// receivedBytes counts all connections to the replica. It needs no lock.
 	receivedBytes atomic.Uint64
-	// receivedAt is when a connection last opened or received bytes. It needs no lock.
-	receivedAt atomic.Int64
 }
 
 func (r *stream) canQueue() bool { return r.err == nil && len(r.queued) <= maxQueuedBytes }
@@ -78,7 +77,7 @@ func (r *stream) takeBatch() (batch api.EncodedRequests) {
 // sets its TCP options only on a plain connection.
 type rawSocketCredentials struct {
 	credentials.TransportCredentials
-	replica *stream
+	receivedBytes *atomic.Uint64
 }
 
 func (c rawSocketCredentials) ClientHandshake(ctx context.Context, authority string, connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -87,13 +86,13 @@ func (c rawSocketCredentials) ClientHandshake(ctx context.Context, authority str
 	if err == nil { // The plain connection only costs more CPU time.
 		connection = socket
 	}
-	return c.TransportCredentials.ClientHandshake(ctx, authority, monitorProgress(connection, c.replica, sampleUpload))
+	return c.TransportCredentials.ClientHandshake(ctx, authority, monitorProgress(connection, c.receivedBytes, sampleUpload))
 }
 
 // runStream exchanges batches with replica until the connection fails or ctx ends.
 func (s *session) runStream(ctx context.Context, replica *stream, target endpoint) error {
 	connection, err := grpc.NewClient("passthrough:///"+target.address,
-		grpc.WithTransportCredentials(rawSocketCredentials{credentials.NewTLS(identity.NewClientTLSConfig(s.client.keyring, target.identity.credentials, replica.id)), replica}),
+		grpc.WithTransportCredentials(rawSocketCredentials{credentials.NewTLS(identity.NewClientTLSConfig(s.client.keyring, target.identity.credentials, replica.id)), &replica.receivedBytes}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.DefaultConfig, MinConnectTimeout: connectTimeout}),
 		grpc.WithContextDialer(hostdial.Dial), grpc.WithDisableRetry(),

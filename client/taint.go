@@ -30,6 +30,11 @@ var ErrTaintUnverified = fmt.Errorf("%w: the taint is unverified", ErrUnavailabl
 // connects to all of them. It adds those that do not answer to Unavailable of the live records, and sets IsTaintUnverified if the
 // label names one. It returns ErrTaintUnverified if the network has ledgers other than a record's controller and none answers.
 func (c *Client) AddTaint(ctx context.Context, records []Receipt) error {
+	return c.addTaintOfOtherLedgers(ctx, records, label.Set{})
+}
+
+// addTaintOfOtherLedgers is AddTaint for a call during which the ledgers of reported have already reported.
+func (c *Client) addTaintOfOtherLedgers(ctx context.Context, records []Receipt, reported label.Set) error {
 	views := make([]*message.ReceiptView, len(records))
 	for index := range records {
 		views[index] = &records[index].ReceiptView
@@ -37,7 +42,7 @@ func (c *Client) AddTaint(ctx context.Context, records []Receipt) error {
 	if !slices.ContainsFunc(views, func(view *message.ReceiptView) bool { return view.Status.IsLive() }) {
 		return nil
 	}
-	unavailable := c.collectAllReports(ctx)
+	unavailable := c.waitForAllReports(ctx, c.keyring.RemainingLedgers().Subtract(reported))
 	unreported, err := c.verifyViews(ctx, views)
 	for index := range records {
 		if record := &records[index]; record.Status.IsLive() {
