@@ -44,6 +44,8 @@ type backfill struct {
 	prunedPairCount int
 	// isRetry is set if the last query failed.
 	isRetry bool
+	// needsLeader is set once a replica has lacked a block, since the leader may be one of only two that have it.
+	needsLeader bool
 	// returnHeights is as for a follower.
 	returnHeights []uint64
 }
@@ -56,7 +58,7 @@ func newBackfill(a *auditor, ledger label.LedgerID, height uint64) *backfill {
 }
 
 func newSkippedBackfill(a *auditor, ledger label.LedgerID, firstReplica uint8, skipped auditquery.HeightRange) *backfill {
-	b := &backfill{auditor: a, ledger: ledger, firstReplica: firstReplica, queryBlockCount: 1}
+	b := &backfill{auditor: a, ledger: ledger, firstReplica: firstReplica % proof.ReplicaCount, queryBlockCount: 1}
 	b.earlier, _ = a.progress.listUnaudited(ledger, skipped)
 	b.maybeStartEarlierRange()
 	return b
@@ -110,7 +112,7 @@ func (b *backfill) computeDelay(duration time.Duration) time.Duration {
 // readNextRange makes one query, and waits until the next one is due.
 func (b *backfill) readNextRange(ctx context.Context) {
 	startTime, previousCount := time.Now(), b.countRemainingBlocks()
-	pages, errs := b.queryPair(ctx, replicaPair{b.ledger, b.firstReplica, b.isRetry}, auditquery.QueryObservations, b.getNextRange())
+	pages, errs := b.queryPair(ctx, selectArchivePair(b.ledger, b.firstReplica, b.isRetry || b.needsLeader), auditquery.QueryObservations, b.getNextRange())
 	delay := b.handlePages(pages, errors.Join(errs[:]...), time.Since(startTime))
 	startTime, b.isRetry = time.Now(), b.countRemainingBlocks() == previousCount
 	b.addRestorations(ctx, b.ledger, b.firstReplica, b.returnHeights, b.isOld)
@@ -130,13 +132,13 @@ func (b *backfill) readNextRange(ctx context.Context) {
 // equal, and returns the delay before the next query.
 func (b *backfill) handlePages(pages [2]auditquery.Page, err error, duration time.Duration) time.Duration {
 	heights, blocks := b.getNextRange(), pages[0].Items
+	b.needsLeader = b.needsLeader || errors.Is(err, client.ErrPruned)
 	if errors.Is(err, client.ErrPruned) && b.queryBlockCount == 1 {
 		b.prunedPairCount++
 	} else {
 		b.prunedPairCount = 0
 	}
-	// A lying replica is in only two of the four pairs of retries.
-	if b.prunedPairCount > proof.ReplicaCount {
+	if b.prunedPairCount > archivePairCount {
 		if b.isOld {
 			b.logger.Warn("the backfill ends at pruned blocks", "ledger", b.ledger, "through_height", heights.Through)
 		} else {

@@ -27,6 +27,8 @@ const (
 	pollTimeout      = 2 * time.Second
 	// maxHeightDifference is how far apart two replicas may be before the follower asks another pair.
 	maxHeightDifference = 8
+	// maxPendingSkips keeps the gaps of a running and of the next backfill below maxHeightRanges, past which they would count as audited.
+	maxPendingSkips = maxHeightRanges / 4
 )
 
 // follower reads one ledger's observations. It accepts a block when two replicas give
@@ -44,7 +46,8 @@ type follower struct {
 	// backlogs has, if the last page was full, the number of blocks that each of the two replicas had beyond it.
 	backlogs [2]uint64
 	// skipped covers the blocks that had left the replicas' memory, and for which no backfill has started.
-	skipped auditquery.HeightRange
+	skipped   auditquery.HeightRange
+	skipCount int
 	// isReadingSkipped is set while such a backfill runs.
 	isReadingSkipped atomic.Bool
 }
@@ -78,7 +81,8 @@ func (f *follower) followLedger(ctx context.Context) error {
 	isBackfillStarted, previousFirstReplica := false, f.firstReplica
 	for failureCount := 0; ctx.Err() == nil; {
 		startTime := time.Now()
-		pair, recent := replicaPair{f.ledger, f.firstReplica, f.firstReplica != previousFirstReplica}, auditquery.RecentRange{After: f.height, PageBytes: auditquery.MaxRecentPageBytes}
+		pair := replicaPair{ledger: f.ledger, firstReplica: f.firstReplica, isRetry: f.firstReplica != previousFirstReplica}
+		recent := auditquery.RecentRange{After: f.height, PageBytes: auditquery.MaxRecentPageBytes}
 		if failureCount > 0 { // The link may be too slow for a large page.
 			recent.PageBytes = auditquery.PageBytes
 		}
@@ -128,7 +132,7 @@ func (f *follower) maybeReadSkippedBlocks(ctx context.Context, backfills *sync.W
 		return false
 	}
 	b := newSkippedBackfill(f.auditor, f.ledger, f.firstReplica, f.skipped)
-	f.skipped = auditquery.HeightRange{}
+	f.skipped, f.skipCount = auditquery.HeightRange{}, 0
 	f.isReadingSkipped.Store(true)
 	backfills.Go(func() {
 		defer f.isReadingSkipped.Store(false)
@@ -140,6 +144,10 @@ func (f *follower) maybeReadSkippedBlocks(ctx context.Context, backfills *sync.W
 // skipBlocks continues after height, and leaves the blocks up to it to a backfill. A replica reads
 // its archive more slowly than a busy ledger grows, so a feed that read them itself would stay behind.
 func (f *follower) skipBlocks(height uint64) {
+	if f.skipCount == maxPendingSkips {
+		return
+	}
+	f.skipCount++
 	if f.skipped == (auditquery.HeightRange{}) {
 		f.skipped.After = f.height
 	}

@@ -32,6 +32,8 @@ type fakeFeeds struct {
 	leaderQueryCount atomic.Int64
 	// editPage, unless nil, falsifies the answers of replica 0.
 	editPage func(*auditquery.Page)
+	// prunedReplicas and slowReplicas are bit masks of those whose archive reads fail for lack of the block, and with a timeout.
+	prunedReplicas, slowReplicas atomic.Uint32
 }
 
 func (*fakeFeeds) GetLeaderIndex(label.LedgerID) uint8 { return fakeLeader }
@@ -49,6 +51,12 @@ func (f *fakeFeeds) QueryReplica(ctx context.Context, replica proof.ReplicaID, k
 	timing.Sleep(ctx, time.Millisecond)
 	if f.downReplicas.Load()&(1<<replica.Index) != 0 {
 		return nil, client.ErrUnavailable
+	}
+	if kind == auditquery.QueryObservations && f.prunedReplicas.Load()&(1<<replica.Index) != 0 {
+		return nil, client.ErrPruned
+	}
+	if kind == auditquery.QueryObservations && f.slowReplicas.Load()&(1<<replica.Index) != 0 {
+		return nil, context.DeadlineExceeded
 	}
 	page := auditquery.Page{Height: f.getHeight()}
 	page.Cursor = page.Height - min(page.Height, fakeCacheBlocks)
@@ -134,4 +142,41 @@ func TestFeedCatchesUpAlthoughArchivesAreSlowerThanLedger(t *testing.T) {
 func TestLyingReplicaCannotHideBlocksAsEvicted(t *testing.T) {
 	evictAll := func(page *auditquery.Page) { page.Cursor, page.Items = 1<<40, nil }
 	runWithFollower(t, evictAll, func(t *testing.T, f *follower, feeds *fakeFeeds) { checkFeed(t, f, feeds, true) })
+}
+
+// causeSkip makes the feed fall behind the caches once.
+func (f *fakeFeeds) causeSkip() {
+	f.downReplicas.Store(1<<proof.ReplicaCount - 1)
+	time.Sleep(fakeCacheBlocks*fakeBlockInterval + 2*time.Second)
+	f.downReplicas.Store(0)
+	time.Sleep(3 * time.Second)
+}
+
+func TestSkippedBlocksAreReadFromAnyTwoReplicas(t *testing.T) {
+	for _, pruned := range []uint32{0b0011, 0b0110, 0b1100, 0b1001, 0b0101, 0b1010} {
+		runWithFollower(t, nil, func(t *testing.T, f *follower, feeds *fakeFeeds) {
+			time.Sleep(time.Minute)
+			feeds.prunedReplicas.Store(pruned)
+			feeds.causeSkip()
+			time.Sleep(time.Minute)
+			checkFeed(t, f, feeds, true)
+		})
+	}
+}
+
+func TestManySkipsDuringOneBackfillLoseNoBlock(t *testing.T) {
+	runWithFollower(t, nil, func(t *testing.T, f *follower, feeds *fakeFeeds) {
+		time.Sleep(time.Minute)
+		feeds.slowReplicas.Store(1<<proof.ReplicaCount - 1)
+		firstHeight := feeds.getHeight()
+		feeds.causeSkip()
+		bounds := auditquery.HeightRange{After: firstHeight, Through: feeds.getHeight()}
+		expected, _ := f.progress.listUnaudited(f.ledger, bounds)
+		for range maxHeightRanges + 1 {
+			feeds.causeSkip()
+		}
+		if missing, _ := f.progress.listUnaudited(f.ledger, bounds); len(missing) == 0 || missing[0] != expected[0] {
+			t.Fatalf("unaudited heights are %v, expected %v, which no replica has sent", missing, expected[0])
+		}
+	})
 }

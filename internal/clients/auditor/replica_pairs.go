@@ -16,9 +16,22 @@ type replicaPair struct {
 	ledger       label.LedgerID
 	firstReplica uint8
 	isRetry      bool
+	// isOpposite selects firstReplica and the second after it instead, which no other setting does for every leader.
+	isOpposite bool
+}
+
+// archivePairCount successive values of firstReplica make the retries of selectArchivePair reach every pair.
+const archivePairCount = 2 * proof.ReplicaCount
+
+// selectArchivePair is for blocks that any two replicas can lack, because of pruning, a lost disk or a lie.
+func selectArchivePair(ledger label.LedgerID, firstReplica uint8, isRetry bool) replicaPair {
+	return replicaPair{ledger, firstReplica, isRetry, firstReplica%archivePairCount >= proof.ReplicaCount}
 }
 
 func (p replicaPair) listReplicas(leader uint8) (replicas []proof.ReplicaID) {
+	if p.isOpposite {
+		return []proof.ReplicaID{{Ledger: p.ledger, Index: p.firstReplica % proof.ReplicaCount}, {Ledger: p.ledger, Index: (p.firstReplica + 2) % proof.ReplicaCount}}
+	}
 	for index := p.firstReplica; len(replicas) < 2; index++ {
 		if p.isRetry || index%proof.ReplicaCount != leader {
 			replicas = append(replicas, proof.ReplicaID{Ledger: p.ledger, Index: index % proof.ReplicaCount})

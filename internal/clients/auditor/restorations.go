@@ -12,6 +12,7 @@ import (
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/message"
+	"github.com/tevora-clearing/tessera/proof"
 )
 
 // restoration is an exported version that its destination returned.
@@ -23,11 +24,12 @@ type restoration struct {
 // addRestorations adds the moves back to ledger in its blocks at heights. The observation of a Return names
 // only the order, so they come from the events.
 func (a *auditor) addRestorations(ctx context.Context, ledger label.LedgerID, firstReplica uint8, heights []uint64, isOld bool) {
+	firstReplica %= proof.ReplicaCount
 	for _, height := range heights {
 		selection := auditquery.HeightRange{After: height - 1, Through: height, EventKind: message.EventRestored}
 		initialReplica := firstReplica
 		restorations := readRestorations(ctx, &firstReplica, func() ([2]auditquery.Page, [2]error) {
-			return a.queryPair(ctx, replicaPair{ledger, firstReplica, firstReplica != initialReplica}, auditquery.QueryEvents, selection)
+			return a.queryPair(ctx, selectArchivePair(ledger, firstReplica, firstReplica != initialReplica), auditquery.QueryEvents, selection)
 		})
 		if ctx.Err() != nil {
 			return
