@@ -41,7 +41,9 @@ func (r *Registry) ScanHomelessIDs(visit func(id []byte)) (isComplete bool) {
 }
 
 // HasReadableEarlierIDs reports whether each unspent ID of earlier rules has an entry or a record.
-func (r *Registry) HasReadableEarlierIDs() bool { return r.digests.Len() == 0 && r.knowsAllEarlierIDs() }
+func (r *Registry) HasReadableEarlierIDs() bool {
+	return r.digests.Len() == 0 && r.knowsAllEarlierIDs()
+}
 
 // MayLackSoldOutputs reports whether one of ledgers can have saved a fast sale of an output that this issuer has not registered.
 // It visits reservationCount reservations.
