@@ -38,6 +38,7 @@ All answers for a key must name one order, and each owner's final balance must f
 | 9103 | `-double-spend -require-confirmed=false` | 16,105 | Passed |
 | 9104 | `-rate 600 -retention-size 1MiB` | 55,540 | Failed in the checker; see below. |
 | 9104 | The same, with payments repeated | 76,747 | Failed in the checker; see below. |
+| 9104 | The same, with the final workload | 72,239 | Passed |
 
 With pruning, the cash workload asked for undecided payments only at the end, and got the documented answer that they were pruned. Ten outcomes stayed unknown, and a subset of those explained all three balances to the cent.
 In the second run one stayed unknown, and the balances differed by exactly its amount: its first call had lacked the funds, and a retry's gateway was killed after it had sent the order.
