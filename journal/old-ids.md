@@ -61,3 +61,4 @@ A safe `UNVERIFIED` for one ID in 256 is better than that.
 **An ID that the real issuer's registry lacks.** A list omits the IDs that were spent before it, since an issuer has no tombstone of a split's output that never came to it. The false record then names the liar as its issuer,
 and no live receipt has that ID. The same holds briefly for an unregistered output, and for a digest that awaits its conversion after the upgrade: 2 to 4 s above, and until the state reports have ended after an older release.
 Failing the registry's reads meanwhile would mark every receipt, for good if one digest is never located.
+The [independent check](independent-check-old-ids.md) has since closed this for converting registries and for sold outputs.
