@@ -8,7 +8,7 @@ The author of this check wrote none of that code. [The earlier check](independen
 
 ## The promises that are new or changed
 
-The brief's five promises are unchanged, and keep their rules.
+The five promises are unchanged, and keep their rules.
 
 | Promise | Source | Checked by |
 |---|---|---|

@@ -10,11 +10,11 @@ recorded clients on real processes. [The earlier check](independent-check-v4.md)
 
 | Promise | Source | Checked by |
 |---|---|---|
-| No crash, view change or lying replica undoes a saved order or forks a ledger. | brief, guarantees | `single_control`, `final_outcome`, `atomicity`; a replica halts on a fork, which fails the run |
+| No crash, view change or lying replica undoes a saved order or forks a ledger. | guarantees | `single_control`, `final_outcome`, `atomicity`; a replica halts on a fork, which fails the run |
 | Results depend on no thread count, restart, revert or snapshot. | architecture | A replica halts if it differs from a certificate. By hand with 1, 3 and 7 threads. |
-| No answer shows an uncommitted block, and a read shows every saved order. | brief, guarantees | `fresh_read`, `single_control`, `listing`, `history`, `feed`, `reconcile` |
+| No answer shows an uncommitted block, and a read shows every saved order. | guarantees | `fresh_read`, `single_control`, `listing`, `history`, `feed`, `reconcile` |
 | An honest ledger is never accused or disputed, and one lying replica hides no evidence. | guarantees, trust model | `taint`, `no_dispute`, `interface` |
-| Labels are complete and bounded, and other ledgers' receipts keep moving. | brief | `complete_label`, `bounded_label`, `isolation`, `progress` |
+| Labels are complete and bounded, and other ledgers' receipts keep moving. | guarantees | `complete_label`, `bounded_label`, `isolation`, `progress` |
 | An old, cut or empty disk signs nothing. A rebuild or an adoption of two latest disks loses no saved order. | backup | `old_disk`; scripts; `TestRandomSchedulesWithRepairs` |
 | With its key proof, a ledger survives the loss of a key change's certificate. | consensus | The simulator only |
 | No receipt moves without the signers that its terms name, and a retirement copies the terms. | locks | `signers`, `lock`, `freeze`, `holder_sale`, `retirement` |

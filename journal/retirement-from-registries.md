@@ -56,7 +56,7 @@ The ratio of the medians is 1.42, and those of the three pairs are 0.92, 0.87 an
 | 10 ledgers, 7 million added, all pruned | 7,024,188; 7,024,397 | 7.4; 10.2 | 54.8; 64.6 | 0.4; 0.5 |
 | 40 ledgers, 200,000 added | 204,071 | 0.8 | 3.6 | 0.6 |
 
-That is about 6 µs of one core per receipt and replica, if the cores were fully used. Every checked trade ended as its outcome said, and `reconcile` balanced. At full size on 32 cores it took [8.4 to 9.3 s](../docs/retirement.md#speed). About a third of those runs' checked trades were never sent, and we did not look at why.
+That is about 6 µs of one core per receipt and replica, if the cores were fully used. Every checked trade ended as its outcome said, and `reconcile` balanced. At full size on 32 cores, commit `73296fe` took [8.4 to 9.3 s](../docs/retirement.md#speed). About a third of those runs' checked trades were never sent, and we did not look at why.
 
 ## Wrong guesses
 
