@@ -27,7 +27,7 @@ They then prove the expiry from memory. This was not measured alone.
 ## Overload results
 
 Thirty cores, 40 ledgers, 2.5 million receipts, 180,000/s scheduled for 14 s, alternating runs. "Before" is 207b402, which also lacks other
-changes of this round. The capacity of 60,000/s was assumed, not searched.
+changes of that time. The capacity of 60,000/s was assumed, not searched.
 
 | | Before | After |
 |---|---|---|

@@ -34,7 +34,7 @@ Fix: for such directories, vote for block 1 only once all four have joined; test
 ## Refuted in part
 **B100.** It stands for a thief who acts before any cut-off. It does not for a later theft (a discarded disk): the verifier's input that differs is the authority's manifest, and the authority can already condemn any ledger (P56).
 Fix: after a key change the authority closes the epoch with a Merkle root over that epoch's headers which the ledger or any other ledger holds, forks included. Evidence, relays and proofs under a closed epoch need a path to it.
-A liar gains nothing, because the closing waits for every ledger and later deliveries are rejected. Cost: a format change, a path for old proof files, and keys stay dangerous until the closing. Too large for this round.
+A liar gains nothing, because the closing waits for every ledger and later deliveries are rejected. Cost: a format change, a path for old proof files, and keys stay dangerous until the closing. That was too large a change.
 
 **B27.** It stands for the retired ledger's own metal, given P7. A same-owner order of another issuer's metal does depend on that issuer (it is in the label), so P7 does not forbid PENDING when no ledger answers.
 Fix: in `finishAfterRetirementCheck`, return Pending if `waitForReport` fails and an output has a foreign issuer. Cost: P19. Low value: the owner keeps the metal.

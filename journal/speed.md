@@ -94,7 +94,7 @@ the current one executes, and executing a block in shards by receipt ID, with th
 
 ## Second round: from 65,000/s towards 100,000/s
 
-The released code saved only 53,421/s of 70,000/s offered on this round's first machine, with 6 cores idle. The busiest leader's
+The released code saved only 53,421/s of 70,000/s offered on the first machine that we tried, with 6 cores idle. The busiest leader's
 event loop was busy for 93% of the time and on a core for 51%. The kernel's `schedstat` showed why: its threads waited in run
 queues for longer than they ran. The remaining limit was scheduling, and no profile of Go code could show it.
 
