@@ -140,8 +140,8 @@ func TestPlantedBugs(t *testing.T) {
 			TestArguments: outageArguments, ExpectedOutput: "violation of unverified",
 		},
 		{
-			Name: "search_needs_unrelated_ledger", File: "../../client/find.go", Old: "return results, c.AddTaint(ctx, results)",
-			New:           "if !results[0].Unavailable.IsEmpty() {\n\t\treturn nil, ErrUnavailable\n\t}\n\treturn results, c.AddTaint(ctx, results)",
+			Name: "search_needs_unrelated_ledger", File: "../../client/find.go", Old: "return results, c.addTaintOfOtherLedgers(ctx, results, reported)",
+			New:           "if !results[0].Unavailable.IsEmpty() {\n\t\treturn nil, ErrUnavailable\n\t}\n\treturn results, c.addTaintOfOtherLedgers(ctx, results, reported)",
 			TestArguments: outageArguments, ExpectedOutput: "violation of isolation",
 		},
 		{

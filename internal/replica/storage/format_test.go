@@ -10,8 +10,12 @@ import (
 	"github.com/tevora-clearing/tessera/internal/replica/storage/memfs"
 )
 
-// lastReleasedFormat is the highest version that an earlier release reads.
-const lastReleasedFormat = 2
+const (
+	// lastReleasedFormat is the highest version that an earlier release reads.
+	lastReleasedFormat = 3
+	// releasedMarkFormat is the version of the mark in every release that has one.
+	releasedMarkFormat = 2
+)
 
 func readFormatVersion(directory *memfs.FS, name string) uint32 {
 	return binary.BigEndian.Uint32(directory.ReadFile(name)[4:])
@@ -81,7 +85,7 @@ func TestBackupAndMarkStayReadableForRollback(t *testing.T) {
 	marks, err := storage.OpenMark(source, storage.MarkLocation{Directory: markDirectory, Name: "mark", ReadFileIdentity: func() (string, error) { return "id", nil }})
 	requireNoError(t, err)
 	requireNoError(t, marks.BindMark(nil))
-	if version := readFormatVersion(markDirectory, "mark"); version != lastReleasedFormat {
-		t.Errorf("the mark has version %d, expected %d", version, lastReleasedFormat)
+	if version := readFormatVersion(markDirectory, "mark"); version != releasedMarkFormat {
+		t.Errorf("the mark has version %d, expected %d", version, releasedMarkFormat)
 	}
 }

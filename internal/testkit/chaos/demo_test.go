@@ -83,7 +83,7 @@ func TestIncidentCommands(t *testing.T) {
 	expectNoError(t, trader.measureTaint(ctx, options, nil, new(equivocationReport), t.Output()))
 	// The original is still OUTGOING at its issuer, beside five descendants and the second copy.
 	expectOutput(0, `confirm them\n.*\ncopper/A +all +6 +50 t`, "exposure", "1")
-	expectOutput(0, `^id,class,.*\n(.*,unconfirmed,copper/A,.*,3,.*ACTIVE,tessera1\w+,,,,\n){4}$`, "exposure", "1", "--csv", "--controller", "3")
+	expectOutput(0, `^id,class,.*\n(.*,unconfirmed,copper/A,.*,3,.*ACTIVE,tessera1\w+,,,,,\n){4}$`, "exposure", "1", "--csv", "--controller", "3")
 	expectOutput(1, `copper/A +25 t +50 t +25 t\n(?s:.*)REASON\n(.* unconfirmed\n){6}Error: 1 of 3 balances differ`, "reconcile")
 
 	path := filepath.Join(t.TempDir(), "evidence.json")
