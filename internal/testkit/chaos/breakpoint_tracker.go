@@ -28,7 +28,7 @@ type blockTracker struct {
 	// These hold the senders of the selected message kind, by how far the replica has taken their messages.
 	receivedSenders, committedSenders label.Set
 	executedSenders                   map[uint64]label.Set // by uncommitted height
-	appendedHeight                    uint64
+	appendedHeight, executedHeight    uint64
 	// syncedHeight is that of the last synced block, which a follower may sync before it executes it.
 	syncedHeight   uint64
 	hasCertificate bool
@@ -65,6 +65,7 @@ func (t *blockTracker) isSelectedRequest(encoded []byte) bool {
 
 // recordExecution may be called again for a height, if a view change replaces its block.
 func (t *blockTracker) recordExecution(height uint64, requests []ledger.PreparedRequest, batches []ledger.PreparedBatch, output *trackedOutput) {
+	t.executedHeight = height
 	followsSelectedBlock := t.observed.Height > 0 && height > t.observed.Height
 	if !t.isTarget() || t.observed.IsCommitted || followsSelectedBlock {
 		return
@@ -144,6 +145,9 @@ func (t *blockTracker) filterIncomingFrame(frame []byte) bool {
 		// Before the block, a replica may need these frames to confirm its clock.
 		return t.observed.Height == 0 || t.Phase != phaseLeaderDelivered
 	}
+	if t.Phase == phaseProposed && t.isTarget() && t.isEarlyPrepare(frame) {
+		return false
+	}
 	switch t.parseRoundFrame(frame).(type) {
 	case *consensus.Prepare:
 		return t.Phase != phaseProposed
@@ -151,6 +155,16 @@ func (t *blockTracker) filterIncomingFrame(frame []byte) bool {
 		return t.Phase != phaseSynced
 	}
 	return true
+}
+
+// isEarlyPrepare reports whether frame is a prepare of a block that the leader has not executed, and that may be the selected one.
+func (t *blockTracker) isEarlyPrepare(frame []byte) bool {
+	if frame[0] != replica.FrameConsensus {
+		return false
+	}
+	parsed, _ := consensus.ParseMessage(frame[1:]) // An honest replica has encoded it.
+	prepare, isPrepare := parsed.(*consensus.Prepare)
+	return isPrepare && prepare.Height > t.executedHeight
 }
 
 // filterOutgoingFrame reports whether frame leaves the replica.

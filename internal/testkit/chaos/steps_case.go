@@ -137,8 +137,11 @@ func (r *stepRun) failAtStep(ctx context.Context) error {
 		return fmt.Errorf("after the fault began: %w", err)
 	}
 	r.result.Progress = &progress
-	if err := r.cluster.updateConditions(ctx, func(common *conditions) { common.Breakpoint = nil }); err != nil {
-		return err
+	// A partition drops frames at their sender, so an earlier copy of the message may still be in flight.
+	if dropsLateCopies := r.fault == Partition && r.phase == phaseReceived && point.Block.Message != 0; !dropsLateCopies {
+		if err := r.removeBreakpoint(ctx); err != nil {
+			return err
+		}
 	}
 	if r.phase == phaseUnsubmitted {
 		r.startSubmission(ctx)
@@ -154,7 +157,11 @@ func (r *stepRun) failAtStep(ctx context.Context) error {
 	if r.isSaved.Load() && r.preventsRegistration() {
 		return errors.New("the order is SAVED, although no client can have its issuer's registration")
 	}
-	return endFault()
+	return errors.Join(r.removeBreakpoint(ctx), endFault())
+}
+
+func (r *stepRun) removeBreakpoint(ctx context.Context) error {
+	return r.cluster.updateConditions(ctx, func(common *conditions) { common.Breakpoint = nil })
 }
 
 func (r *stepRun) runToBreakpoint(ctx context.Context, point *breakpoint) error {
