@@ -18,6 +18,7 @@ import (
 
 // checkSearchDuringOutage stops one ledger of an upgraded network and restarts the others. A participant
 // must then verify the receipts among ids that do not depend on it, and the lists must protect those that it has issued.
+// A network that was created with rules version 4 or later has no lists.
 func checkSearchDuringOutage(auditor profile, network *devnet.Network, ids []receipt.ID) {
 	const downLedger, mirror label.LedgerID = 1, 0
 	t, participant := auditor.t, newProfile(auditor.t)
@@ -37,13 +38,17 @@ func checkSearchDuringOutage(auditor profile, network *devnet.Network, ids []rec
 			}
 		}
 	}
-	if len(unrelatedIDs) < 20 || len(issuedIDs) < 20 {
+	hasLists := !sdk.Network().HasOnlyHomeIDs()
+	if len(unrelatedIDs) < 20 || hasLists && len(issuedIDs) < 20 {
 		t.Fatalf("the fixture has %d unrelated and %d issued receipts, expected at least 20 of each", len(unrelatedIDs), len(issuedIDs))
 	}
-	for index := range uint8(proof.ReplicaCount) {
-		waitUntil(t, func() error {
-			return checkIDsAreListed(participant, sdk, proof.ReplicaID{Ledger: mirror, Index: index}, downLedger, issuedIDs)
-		})
+	if hasLists {
+		for index := range uint8(proof.ReplicaCount) {
+			waitUntil(t, func() error {
+				return checkIDsAreListed(participant, sdk, proof.ReplicaID{Ledger: mirror, Index: index}, downLedger, issuedIDs)
+			})
+		}
+		t.Logf("found %d receipts in the lists", len(issuedIDs))
 	}
 	for _, id := range network.ListReplicas() {
 		requireNoError(t, network.KillReplica(id))
@@ -62,7 +67,7 @@ func checkSearchDuringOutage(auditor profile, network *devnet.Network, ids []rec
 	})
 	shown := runForResult[display.Receipt](participant, "show", unrelatedIDs[0].String())
 	requireDeepEqual(t, "controller_unverified and unavailable_ledgers", []any{shown.ControllerUnverified, shown.UnavailableLedgers}, []any{false, []int{int(downLedger)}})
-	t.Logf("verified %d receipts during the outage, and found %d in the lists", len(unrelatedIDs), len(issuedIDs))
+	t.Logf("verified %d receipts during the outage", len(unrelatedIDs))
 }
 
 func checkIDsAreListed(user profile, sdk *client.Client, mirror proof.ReplicaID, issuer label.LedgerID, ids []receipt.ID) error {

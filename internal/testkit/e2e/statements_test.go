@@ -283,30 +283,56 @@ func TestStatementsOfReleasedNetworks(t *testing.T) {
 				Balances []struct {
 					Issuer            label.LedgerID
 					Kind, Outstanding string
+					OutstandingAmount string `json:"outstanding_amount"`
 				}
 			}
 			user.runJSONCommand(&stock, "stock", "--as-of", beforeUpgrade)
 			user.runJSONCommand(&reconciliation, "reconcile")
-			var expected []display.StockRow
-			for _, balance := range reconciliation.Balances {
-				if balance.Outstanding != "0" {
-					expected = append(expected, display.StockRow{Issuer: balance.Issuer, Kind: balance.Kind, Quantity: balance.Outstanding, Locked: "0", Frozen: "0"})
-				}
-			}
-			requireDeepEqual(t, "stock", stock.Rows, expected)
-			listedCount := 0
+			var held []display.Receipt
 			for _, name := range []string{"alice", "bob"} {
 				var past, current struct{ Receipts []display.Receipt }
 				user.runJSONCommand(&past, "holdings", "--owner", name, "--as-of", beforeUpgrade)
 				user.runJSONCommand(&current, "holdings", "--owner", name)
 				requireDeepEqual(t, "holdings of "+name, listReceiptIDs(past.Receipts), listReceiptIDs(current.Receipts))
-				listedCount += len(past.Receipts)
+				held = append(held, current.Receipts...)
 			}
-			if listedCount == 0 || len(expected) == 0 {
-				t.Fatalf("the fixture has %d receipts and %d balances, expected some of both", listedCount, len(expected))
+			var expected []display.StockRow
+			for _, balance := range reconciliation.Balances {
+				if balance.Outstanding == "0" {
+					continue
+				}
+				row := display.StockRow{Issuer: balance.Issuer, Kind: balance.Kind, Quantity: balance.Outstanding, Amount: balance.OutstandingAmount}
+				row.Locked, row.Frozen = sumLockedAndFrozen(held, row.Issuer, row.Kind)
+				if row.Amount != "" { // The fixtures' cash has two decimals, and neither a lock nor a freeze.
+					row.LockedAmount, row.FrozenAmount = "0.00", "0.00"
+				}
+				expected = append(expected, row)
+			}
+			requireDeepEqual(t, "stock", stock.Rows, expected)
+			if len(held) == 0 || len(expected) == 0 {
+				t.Fatalf("the fixture has %d receipts and %d balances, expected some of both", len(held), len(expected))
 			}
 		})
 	}
+}
+
+// sumLockedAndFrozen returns those two quantities of issuer's kind in receipts, in the form of a display.StockRow.
+func sumLockedAndFrozen(receipts []display.Receipt, issuer label.LedgerID, kind string) (locked, frozen string) {
+	var lockedSum, frozenSum uint64
+	for _, held := range receipts {
+		for _, share := range held.Backing {
+			if share.Issuer != issuer || held.Kind != kind {
+				continue
+			}
+			if held.Lock != nil {
+				lockedSum += share.Quantity
+			}
+			if held.Freeze != nil {
+				frozenSum += share.Quantity
+			}
+		}
+	}
+	return fmt.Sprint(lockedSum), fmt.Sprint(frozenSum)
 }
 
 // The statement has several pages and two windows, and only a checkpoint of several parts has its receipts.
