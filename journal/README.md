@@ -150,3 +150,4 @@ Each entry has one design decision or measurement: the problem, the options with
 - [The independent check of rules version 4](independent-check-v4.md)
 - [The independent check of the window and the partitions](independent-check-window.md)
 - [The independent check](independent-check.md)
+- [Checks of the final code](final-checks.md)

@@ -71,7 +71,16 @@ The columns count recorded calls, and checks of three rules.
 | 3 ledgers, `short.jsonl`; stages from 600 bytes, under the race detector | 6,727 | 745 | 343 | 39 | 0, and no race |
 | 40 ledgers, `peak.jsonl`, double spend, 400 lots, 10,000/s offered and 3,112/s reached | 94,895 | 12,310 | 6,776 | 153 | 0 |
 
-One more run had the machine to itself: [40 ledgers at the peak](../docs/guarantee-tests.md#results-on-40-ledgers), with no violation. Its peak load was slow, so we ran `877c948` with the same flags:
+One more run, of `abb98f3d`, had the machine to itself. It took about 8 minutes, with 64 GiB of memory and 23 GiB of disk:
+
+```sh
+go run ./tools/promisecheck -ledgers 40 -seconds 45 -schedule tools/promisecheck/testdata/peak.jsonl -seed 5201 -rate 200 \
+  -peak-rate 30000 -peak-receipts 1000000 -consumed-ids 2000000 -overload-rate 80000 -policy-changes -old-disks -compaction
+```
+
+It passed with 106,436 recorded calls. It checked 30 rules, from 7 times for `old_disk` to over 500,000 times for `listing`, and found no violation.
+The network had 1.8 million receipts and no dishonest ledger, and the last outages and the retirement came after the peak load.
+No operation of that load failed, but it was slow, so we ran `877c948` with the same flags:
 
 | | `abb98f3d` | `877c948` |
 |---|---|---|
