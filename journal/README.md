@@ -144,6 +144,7 @@ Each entry has one design decision or measurement: the problem, the options with
 - [Independent check of cash and statements](independent-check-cash.md)
 - [Independent check of the changes that cut the protocol's cost](independent-check-cost.md)
 - [Independent check of the fixes for containers, name servers and proxies](independent-check-deployments.md)
+- [The independent check of the cheaper leader](independent-check-leader-cost.md)
 - [Independent check of object storage](independent-check-object-storage.md)
 - [Independent check of old IDs, the auditors' feeds and the archive](independent-check-old-ids.md)
 - [The independent check of locks, freezes and indivisible lots](independent-check-terms.md)

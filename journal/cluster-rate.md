@@ -122,7 +122,7 @@ The histories have no record of the cuts, so the checker did not test the isolat
 
 ## Seeds
 
-At `729419fc`, 20,000 new honest seeds from 1,000,000 and 20,000 new dishonest ones from 1,100,000 passed with deep windows, and reached every counter. The rule that replaces a leader with slow execution came later.
+At `729419fc`, 20,000 new honest seeds from 1,000,000 and 20,000 new dishonest ones from 1,100,000 passed with deep windows, and reached every counter. The rule that replaces a leader with slow execution came later. As many new ones passed [at `3c9305ce`](independent-check-leader-cost.md#seeds-and-step-faults).
 
 ## What stands in the way
 
