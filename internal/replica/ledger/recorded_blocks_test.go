@@ -24,7 +24,7 @@ import (
 const (
 	recordingRoot = "testdata/recorded_blocks"
 	// releasedRecordingCount is the number of releases with these rules. Each adds one file to recordingRoot.
-	releasedRecordingCount = 0
+	releasedRecordingCount = 1
 	// replayTestName is that of the test whose ledgers are always recorded.
 	replayTestName = "TestRecordingReplaysInNewLedgers"
 )
@@ -75,9 +75,6 @@ func TestRecordedBlocks(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(recordingRoot, "*"))
 	if len(paths) != expectedCount {
 		t.Fatalf("%s has %d fixtures (error %v), expected %d; a new one must raise releasedRecordingCount", recordingRoot, len(paths), err, expectedCount)
-	}
-	if expectedCount == 0 {
-		t.Skip("no release has these rules; at the first one, run this test with -add-block-fixture")
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
