@@ -49,7 +49,15 @@ tests only a complete one for omissions and totals. So we made a second run with
 | `unique_warrant` | 221 | 210 |
 | `unverified` | 48 | 45 |
 
-`old_disk` and `overload` were not enabled, and `policy` saw no change. The background load's own checker had no violation in 12,728 saved orders of each run.
+The background load's own checker had no violation in the 12,728 saved orders of each run.
+
+These flags enable neither `old_disk` nor `overload`, and change no policy. So a third run covered those on 5 ledgers, with the same product code:
+
+```sh
+go run ./tools/promisecheck -ledgers 5 -seconds 45 -seed 41 -rate 200 -policy-changes -old-disks -overload-rate 80000 -compaction
+```
+
+It passed at the first attempt, with 64,375 calls and all 38 rules. It checked `old_disk` 7 times, `overload` 32 times and `policy` 283 times.
 
 ### Promises and rules
 
@@ -66,7 +74,7 @@ challenges, auditors' alarms, the raising of a dispute, reassignments, proof fil
 
 ### The peak load did not reach its rate
 
-It offered 35,000 transfers/s. After the faults it settled at about 26,000/s in the first run and at most 22,859/s in the second, with a median latency of 0.3 to 0.9 s from second 70 on.
+It offered 35,000 transfers/s, half of the highest rate measured on one machine. After the faults it settled at about 26,000/s in the first run and at most 22,859/s in the second, with a median latency of 0.3 to 0.9 s from second 70 on.
 That agrees with [the limit of the check's hot set](clients-at-high-rates.md#the-retries-of-the-independent-check) at such a latency.
 
 Its p99 kept growing after the faults, to 21 s and 47 s. We first suspected that the slow link or the clock skew had left one ledger slow. But from second 35 on, no order of the
@@ -91,3 +99,10 @@ A trial of `scripts/write_fixtures.sh release-6` failed two tests, which had ass
 - `TestStatementsOfReleasedNetworks` expected no lock, freeze or cash in the stock. It now derives the locked and frozen quantities from the current holdings.
 - `TestKilledNetworks` required 20 receipts whose IDs do not name their issuer, and looked for them in the ID lists. A network that was created with rules version 4 has no
   such lists, so the test skips that step there. It is unchanged for the earlier fixtures.
+
+The committed fixtures were written from `711c3883`. All tests that read fixtures passed on them.
+
+## A fresh clone and a release archive
+
+In a fresh clone of `ecf0833a`, `go run ./cmd/tessera demo` passed, and `scripts/release.sh v0.0.0-test` built all four archives. With the clone deleted and an empty home
+directory, `tessera demo` of the Linux amd64 archive passed too. The other three archives were not run. A trial of the first two commands on `0768a6c1` had also passed.
