@@ -15,6 +15,7 @@ Each entry has one design decision or measurement: the problem, the options with
 - [The steady state: compaction's cost and tail](steady-state.md)
 - [The CometBFT peer](peer-benchmark.md)
 - [Figures of release b3ceb6e](figures-of-b3ceb6e.md)
+- [Figures of release 877c948](figures-of-877c948.md)
 - [The cost of the correctness fixes](cost-of-rules-3.md)
 - [Random faults on real processes](fault-runs.md)
 - [The load generator](load-generator.md)

@@ -62,7 +62,7 @@ and gave 1.06. The third gave 1.96. After these runs we made the search repeat a
 
 ## Trials under `require_confirmed`
 
-These are all trials behind [the ratio of 2.1 to 2.5](../docs/performance.md#against-cometbft), as the offered rate and, in parentheses, p99 in ms.
+These are all trials behind [the ratio of 2.1 to 2.5](figures-of-877c948.md#against-cometbft), as the offered rate and, in parentheses, p99 in ms.
 Each row ran from left to right. The release's `devnet up` got `--require-confirmed` from a wrapper script given as `--binary`.
 
 | Run | `b3ceb6e` | CometBFT | `5b756df` |

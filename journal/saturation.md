@@ -105,7 +105,7 @@ scenarios had 1 to 9 view changes without an injected fault, where the release h
 
 ## The second full-size series
 
-[The performance page](../docs/performance.md#cost) has the results of `59dda68` and, marked "later", of `fa0a683`. We expected 65,000/s to hold for 120 s.
+[The release's performance page](figures-of-877c948.md#cost) has the results of `59dda68` and, marked "later", of `fa0a683`. We expected 65,000/s to hold for 120 s.
 It failed, and 60,000/s passed only twice in three runs.
 Each cell below covers five rows of `measure -timeline`, about 10 s: the worst row's p99 and, in parentheses, the mean time of a disk write, both in ms.
 

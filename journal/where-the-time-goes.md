@@ -287,8 +287,23 @@ The slowest 1% waited for a slower machine. Their largest excess was in transits
 
 ## One pacing rule, on a quiet host
 
-Commit `ea7d5ce5` alternated with `877c948` five times, on a 32-core machine without IFMA. [performance.md](../docs/performance.md#the-peak-on-one-machine) has each run. The median p99 was 219 ms
+Commit `ea7d5ce5` alternated with `877c948` five times, on a 32-core machine without IFMA. The median p99 was 219 ms
 against 696, which meets the target of half and **misses** that of 150 ms. No operation failed, and no view changed.
+
+| | `ea7d5ce5` | `877c948` | Target |
+|---|---|---|---|
+| Idle chain of sales, ms per hop | 13; 11; 11; 11; 11 | 587; 580; 575; 580; 576 | 30: met |
+| At 30,000/s: transfer p50, ms | 131; 135; 127; 129; 124 | 303; 270; 270; 270; 274 | |
+| Transfer p99, ms | 221; 229; 213; 219; 209 | 729; 696; 696; 696; 696 | Half of `877c948`: met. 150: **missed** |
+| Read p99, ms | 38; 38; 35; 36; 35 | 67; 45; 44; 44; 47 | |
+| Longest schedule lag, s | 0.34; 0.31; 0.33; 0.28; 0.34 | 2.0; 1.9; 2.3; 1.9; 2.0 | |
+| CPU per transfer, µs | 612; 616; 609; 613; 607 | 664; 617; 630; 615; 610 | |
+| Written per transfer, KB | 9.6; 9.4; 9.5; 9.6; 9.8 | 9.4; 9.6; 9.7; 9.5; 9.5 | |
+| Memory, GiB | 39.3; 39.9; 40.5; 39.5; 39.6 | 36.3; 35.8; 35.7; 36.0; 35.7 | 48: met |
+| Issuance of the receipts, s | 35; 32; 31; 32; 33 | 55; 51; 51; 49; 48 | |
+| Wait for the host's CPUs in the whole run, core-seconds | 7; 4; 2; 3; 2 | 45; 2; 2; 1; 1 | |
+
+At `e810723`, 100,000 descendants were tainted in 542; 441; 346; 417; 410 ms on such a machine. With 8 ledgers on three shared cores, two of ten runs took over 2 s, up to 2.3.
 
 **The fall from the 672 ms of `1ba643e3` is not all due to the code.** The two commits were not alternated, and the mean sync took 0.9 to 1 ms here, against 1.8 to 5.1 there. `877c948` had about the same p99 as in the two
 least delayed pairs of that series, but its tail mostly waits for timers, so it says little about the disk. These runs do not separate [the pacing rule](pacing.md#one-rule) from the other changes.
@@ -370,6 +385,65 @@ sampled orders were traced. Holds and transits are summed, because that commit d
 
 The traced orders had a p50 of 273 ms and a p99 of 703. The limit is 21 ms, counted as for 300,000/s above, so the mean is 14 times that, and half of it is the wait for the next block.
 At 100,000/s, a machine with 25 replicas computed on 2.6 of its 8 cores, spent 2.1 in the kernel and 0.2 waiting for its disk, and lost up to 1.2 to the host. The slowest 1% mostly waited for ledger 3, which shared such machines.
+
+## The final figures on one machine
+
+`3c9305ce` alternated with `877c948` three times at full size, without IFMA. [performance.md](../docs/performance.md#the-peak-on-one-machine) has each run. The median p99 at the peak was 590 ms
+against 803. That **misses** both 150 ms and half of the release's p99, and is 2.7 times the 219 ms of `ea7d5ce5` above. This is the second run, which had the median. The last column is from the third.
+
+| Phase | Orders, % | p50 | p99 | Mean | Mean of slowest 1% | Limit | Idle p50 | Mean at 50,000/s |
+|---|---|---|---|---|---|---|---|---|
+| client | 100 | 3.5 | 7.5 | 3.6 | 3.7 | 0 | 0.1 | 5 |
+| source transit | 100 | 11 | 72 | 16 | 28 | 0.2 | 0.2 | 16 |
+| source pool | 100 | 19 | 77 | 22 | 26 | 0 | 0 | 37 |
+| source block | 100 | 16 | 111 | 27 | 61 | 0.8 | 2.2 | 34 |
+| reserve hold | 56 | 0.5 | 3.6 | 0.4 | 0.7 | 0 | 0 | 1 |
+| reserve transit | 56 | 28 | 153 | 19 | 93 | 0.2 | 0.1 | 27 |
+| reserve pool | 56 | 0.1 | 11 | 0.2 | 1.4 | 0 | 0 | 1 |
+| reserve block | 56 | 17 | 118 | 17 | 75 | 0.4 | 2.4 | 22 |
+| destination hold | 100 | 0.5 | 4.3 | 0.6 | 1.4 | 0 | 0 | 1 |
+| destination transit | 100 | 27 | 140 | 33 | 98 | 0.3 | 0.3 | 43 |
+| destination pool | 100 | 0.1 | 15 | 0.5 | 0.8 | 0 | 0 | 2 |
+| destination block | 100 | 17 | 113 | 28 | 70 | 0.8 | 2.4 | 34 |
+| register hold | 93 | 0.5 | 3.9 | 0.6 | 1.2 | 0 | 0.1 | 1 |
+| register transit | 93 | 24 | 131 | 27 | 100 | 0.3 | 0.1 | 35 |
+| register pool | 93 | 0.1 | 17 | 0.5 | 1.9 | 0 | 0 | 2 |
+| register block | 93 | 17 | 111 | 26 | 71 | 0.7 | 2.1 | 31 |
+| outcome | 100 | 1.9 | 51 | 4.6 | 15 | 0.2 | 0.3 | 7 |
+| **total** | 100 | 185 | 587 | 225 | 647 | 3.9 | 11 | 299 |
+
+The mean is 58 times the limit: 118 ms in transits and pools, 98 in blocks and 10 elsewhere. The slowest 1% had 349, 277 and 22. At 70,000/s, the client's phase alone was 334 ms of a mean of 903, because orders were shed and retried.
+
+| | Computing, % | Kernel, % | Disk wait, % | Idle, % | Stolen, % | Disk busy, % | Mean sync, ms | Written MiB/s | Sent MiB/s |
+|---|---|---|---|---|---|---|---|---|---|
+| Peak, first run | 49 | 13 | 16 | 22 | 0.1 | 92 | 3.9 | 325 | 195 |
+| Second run | 51 | 13 | 18 | 18 | 0.1 | 93 | 5.3 | 321 | 191 |
+| Its worst 2 s | 51 | 14 | 32 | 2.2 | 0.1 | 100 | 11 | 324 | 181 |
+| Third run | 51 | 13 | 17 | 19 | 0.1 | 93 | 5.3 | 316 | 191 |
+| 50,000/s | 59 | 12 | 12 | 17 | 0 | 86 | 5.5 | 386 | 279 |
+| 60,000/s | 62 | 10 | 12 | 16 | 0.5 | 83 | 7.9 | 379 | 319 |
+| 70,000/s | 67 | 11 | 9.4 | 13 | 0.3 | 78 | 9.7 | 395 | 353 |
+
+**The tail follows the disk.** In the worst 2 s of each peak run, a sync took 8 to 16 ms, and a sale has eight in sequence. Above the peak, the disk wrote 380 to 395 MiB/s at every rate, while over a fifth of the cores were idle or waited for it.
+
+### A slower disk or a regression?
+
+`7bd42bf7`, which differs from `3c9305ce` only in tests and documents, then alternated with `ea7d5ce5` on another instance, with 2 million receipts at 30,000/s for 15 s. The host took 3% of the first run's CPU time.
+
+| | `7bd42bf7` | `ea7d5ce5` |
+|---|---|---|
+| p99, ms | 244; 238; 225 | 360; 229; 254 |
+| CPU per transfer, µs | 621; 621; 601 | 659; 609; 615 |
+| Mean sync, ms | 0.9; 1; 1 | 1.2; 0.9; 1 |
+
+There is no regression at that size. **One at full size is not ruled out.** The peak runs added 3.1 KB of archive per transfer, against the release's 1.9, and wrote 7% more than `ea7d5ce5` had.
+We suppose that they encoded what the issuance had [postponed](storage-at-saturation.md), which would add writes to a disk that is nearly saturated.
+The release was hardly slower on this instance than in the earlier series (729 and 803 ms against 696), which also points to the code. The two commits were not alternated at full size.
+
+### Commits of the other figures
+
+The plot against CometBFT, the gateway's steady rate and the second run of the readers are from `7bd42bf7`, on that second instance. The other failures, the overload, the taint, the labels, the idle network and the
+search against CometBFT are from `c2ea3af0`. Merged receipts were measured at `27f6c01`, and object storage at `ed24ee09`.
 
 ## How the report is measured
 
