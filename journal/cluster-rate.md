@@ -107,7 +107,7 @@ second 22 on. A view change needs two in the same second, and the others agreed 
 ### Four sites again
 
 Cluster H had 16 replica machines and 2 load machines, five of which lost over 2 cores. At `bf726b03`, with complete checks at a distance and the shorter interval, p50 fell from 415 to about 370 ms.
-A block still took 63 ms at the median, so **the partial checks were not its cause, or not the only one.** [performance.md](../docs/performance.md#four-sites) has the figures. The two runs are from different machines.
+A block still took 63 ms at the median, so **the partial checks were not its cause, or not the only one.** The two runs are from different machines.
 
 ### Power loss
 
@@ -143,7 +143,7 @@ Clusters I to K are those of [the 200 ledgers](two-hundred-ledgers.md#runs). All
 | J: no IFMA, quiet hosts | `00a69c83` | 200,000, rising by 50,000 every 10 s | p99 1,064; 778; 991; 2,048; 3,866 ms, and at most 325,000/s. At 300,000/s the busiest leader used 5.35 cores, and its execute stage was 91% busy. |
 | K: IFMA, loaded hosts | `2f7e773f` | 250,000, rising by 50,000 | p99 729; 819; 3,178; 3,571; 4,521 ms. The host took 2.6 cores from the leader from second 21, and it was replaced at second 30. The network then saved 445,000/s, with 4.7 cores at that leader. |
 | K | `2f7e773f` | 300,000 for 600 s | All 183 million transfers were saved, at a p99 of 32 s and a schedule lag of up to 110 s. |
-| K | `bf752301` | 200,000 with three leader faults; four sites; three sites | See [performance.md](../docs/performance.md#a-failed-leader). |
+| K | `bf752301` | 200,000 with three leader faults; four sites; three sites | See [below](#faults-and-sites-on-cluster-k). |
 | L: no IFMA, quiet hosts | `db9deb67` | 300,000 for 600 s | All 183 million were saved, at a p50 of 307 ms and a p99 of 1,540. The schedule lag reached 30 s. We started L because K was loaded, ran once, and gave it back. |
 
 In the long run on K, the busiest ledger needed 74,000 requests/s. In periods of 15 s, it committed up to 92,000 while three of its machines lost at most 0.5 cores, and 48,000 to 69,000 while two lost 2 cores or more.
@@ -161,6 +161,27 @@ What stands in the way now:
 3. **The auditors** at this rate.
 
 
+### Faults and sites on cluster K
+
+**A failed leader.** At `bf75230` and 200,000/s, the busiest leader failed three times, for 10 s each. Nothing was lost. The hosts' load also caused seconds with a p99 of up to 2 s without a fault.
+
+| Fault | Worst second's p99, ms | Seconds until p99 is below 1 s | Target of 5 s |
+|---|---|---|---|
+| Paused | 1,572 | 3 | Met |
+| Killed | 647 | 0 | Met. Its restart then caused three seconds of up to 1,458 ms. |
+| Cut off | 12,976 | Not within the remaining 19 s of load | **Missed.** The host took 3 to 5 cores from its successor, and up to 3 from another replica. |
+
+**Four sites.** Each ledger has one replica in each site, and the round trips are 10, 20 and 30 ms. At `bf75230` and 30,000/s, p99 was 413; 434; 598; 671; 565 ms in five periods of 10 s, so one of them **misses** the target of 600 ms.
+When the busiest leader's site was cut off for 12 s, the worst second had 1,458 ms, and p99 was back at 600 ms after 3 s, which meets both targets. The site's return caused no second above 600 ms.
+
+The highest rate was last compared at `763bf8f`, on machines whose hosts limited both layouts to about 150,000/s. It was no lower in four sites than in one.
+
+**Three sites.** Each ledger is in one of three sites of ten machines, with round trips of 80, 170 and 230 ms, and all clients are in the most distant site. With 9 million receipts at 30,000/s for 40 s, `bf75230` had a p50 of 459 ms
+and a p99 of 1,524, which **misses** the target of 800 ms. The host took 5 cores from a machine of the busiest ledger.
+
+**Power loss.** All 16 replica machines of 10 ledgers lost power twice at 60,000/s, with `buffered_io` and 1 million receipts, at `bf726b0`. Transfers resumed after about 4 s without an operator, and `tessera check` found no violation in
+2,169,917 saved orders. In a build without the log's sync, one such cut damaged the logs of all four replicas of a ledger, and the network stopped.
+
 ## After the work on the busiest leader
 
 The questions for the next clusters:
@@ -169,3 +190,55 @@ The questions for the next clusters:
 2. On the final code: does that hold in three runs, what is the highest rate for 60 s, and how long is the recovery from each leader fault?
 3. How does the highest rate grow with the number of machines? Subsets of one cluster answer that, so that the hosts are the same.
 4. Do four sites, three sites and a power loss still behave as before, and does a recorded sample of the receipts pass `tessera check`?
+
+Cluster M had 46 machines with IFMA and a round trip of 1 ms. The host took 0.1 to 0.5 cores from a typical one, and 1.7 to 3.6 from the worst. One machine could send 508 MiB/s.
+It was the first cluster that we started for these questions, and the tables have all of its runs. **It was also a better set than K or L, and no earlier commit ran on it,** so the gain of the code alone is not known.
+The changes are in [the execute stage](execute-stage.md), [partial checks](partial-checks.md), [the window](window.md), [storage](storage-at-saturation.md) and [the auditors' feeds](auditor-feeds.md).
+
+### 300,000/s for 10 minutes
+
+| Commit | p50; p99, ms | Periods of 10 s with p99 above 1 s | Largest schedule lag, s | Busiest leader's cores | Replicas' cores | View changes |
+|---|---|---|---|---|---|---|
+| `0c4de036` | 250; 803 | 5 of 60 | 10.4 | 4.2 | 93 | 14 |
+| `3c9305ce`, without one replica of each of the four busiest ledgers | 223; 524 | 1 | 6.9 | 4.1 | | |
+| `f2378ec8` | 199; 483 | 1 | 5.6 | 4.2 | 86 | 5 |
+LONG4
+
+The second row was a mistake: processes of the power-loss test still held four replicas' ports. It does not count as a standard run. We stopped the next run after a minute for that reason, and started it again.
+In every run the lag fell again after a slow period, and the auditors stayed about 1 s behind.
+
+### Towards 500,000/s
+
+These runs had 50 million receipts. All but the first rose from 400,000/s by 50,000 every 20 s, on 36 + 10 machines.
+
+| Commit | Saved/s | p99, ms | What stood in the way |
+|---|---|---|---|
+| `0c4de036`, 500,000/s from the start, 40 + 6 | 314,000 to 402,000 | 49,283 | The busiest ledger committed 84,000 of 123,000 requests/s with its execute stage 74% busy. One load machine was full. |
+| `8945dac9` | 302,000 to 411,000 | 26,739 | The same, and a leader that lost up to 1.2 cores was kept for 42 s. |
+| The window opens on two prepares | 366,000 to 397,000 | 18,612 | A lock took 120 ms, and two blocks without one closed the window for half of the time. |
+| The window opens on arrival | 446,000 to 452,000 | 3,637 | The followers' execute stages were 79 to 93% busy. The generators started 15 s late. |
+RATE5
+
+Our first guesses were the leader's link and the SDK's queue of shed orders. The link was 40% used, and the slow drain was one load machine.
+
+### Rate against machines
+
+At `956e0513`, three networks ran at once on different machines of the cluster, each with 20 million receipts and steps of 20 s. The table has the p99 of each 10 s, in ms.
+
+| Replica machines | Steps, thousands per second | p99 |
+|---|---|---|
+| 4 | 20, 30, 40, 50, 60 | 802, 438; 655, 589; 532, 573; 778, 901; 3,014, 5,177 |
+| 8 | 60, 80, 100, 120, 140 | 1,146, 331; 454, 802; 573, 696; 3,145, 5,963; 7,733, 11,534 |
+| 20 | 160, 200, 240, 280, 320 | 1,310, 729; 876, 1,146; 1,589, 2,392; 811, 688; 917, 1,228 |
+
+On 20 machines, the step of 240,000/s failed and the next passed. Five ledgers changed their leader in that run, among them the busiest, whose machines lost about a core each.
+
+### Leader faults
+
+At 260,000/s, the busiest leader was cut off, paused and killed for 10 s each, about 30 s apart. No operation failed.
+
+| Commit | Seconds until p99 is below 1 s: cut off; paused; killed | Notes |
+|---|---|---|
+| `8e9a140e` | Not valid | Our script took a new metric for the leader's, and paused two replicas and then killed three. The ledger stopped twice, and lost nothing. |
+| `35ed268f` | 2; 33; 3 | After the pause, every quorum needed a follower whose link from the new leader carried 24 to 39 of the 42 MB/s. Only the other follower suspected the leader. |
+FAULT3
