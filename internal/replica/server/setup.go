@@ -97,11 +97,10 @@ func (c Config) StorageOptions(genesis *proof.Manifest) storage.Options {
 	}
 }
 
-// A replica on a saturated machine leaves up to maxDeferredLogBytes of log unencoded, which is minutes of the
-// highest rate, and at most a fraction of the free space. On a shared machine, dozens of replicas do that at once.
+// A saturated machine leaves up to maxDeferredLogBytes of log unencoded, which is minutes of the highest rate, and at most this fraction of its free space.
 const (
-	maxDeferredLogBytes                                   = 16 << 30
-	dedicatedDeferredLogDivisor, sharedDeferredLogDivisor = 4, 32
+	maxDeferredLogBytes = 16 << 30
+	deferredLogDivisor  = 4
 )
 
 // buildServingOptions adds to StorageOptions what the maintenance of a running replica needs.
@@ -118,20 +117,18 @@ func (c Config) buildServingOptions(ctx context.Context, genesis *proof.Manifest
 		// On a shared machine, a lack of CPU time also slows syncs.
 		return c.ArchiveDirectory == "" && disk.isCongested(time.Now()) && (!c.SharedMachine || !isShortOfCPU(sharedmachine.ShortageIdleRatio))
 	}
-	// The pacing of blocks keeps a fifth of a shared machine idle, even when it is saturated.
-	deferredLogDivisor, saturatedIdleRatio := int64(sharedDeferredLogDivisor), sharedmachine.BusyIdleRatio
+	// A shared machine defers nothing: its replicas would all catch up at once, during the next ordinary load.
 	if !c.SharedMachine {
-		deferredLogDivisor, saturatedIdleRatio = dedicatedDeferredLogDivisor, sharedmachine.ShortageIdleRatio
 		// A disk that cannot take the larger log becomes congested or leaves the CPUs idle, which turns compression on again.
 		options.SkipsCompression = func() bool { return isShortOfCPU(sharedmachine.BusyIdleRatio) && !disk.isCongested(time.Now()) }
-	}
-	options.GetDeferrableBytes = func() int64 {
-		isSaturated := isShortOfCPU(saturatedIdleRatio) || options.IsDiskCongested()
-		freeBytes, _, err := measureDiskSpace(c.DataDirectory)
-		if !isSaturated || err != nil || ctx.Err() != nil {
-			return 0
+		options.GetDeferrableBytes = func() int64 {
+			isSaturated := isShortOfCPU(sharedmachine.ShortageIdleRatio) || options.IsDiskCongested()
+			freeBytes, _, err := measureDiskSpace(c.DataDirectory)
+			if !isSaturated || err != nil || ctx.Err() != nil {
+				return 0
+			}
+			return min(freeBytes/deferredLogDivisor, maxDeferredLogBytes)
 		}
-		return min(freeBytes/deferredLogDivisor, maxDeferredLogBytes)
 	}
 	return options
 }

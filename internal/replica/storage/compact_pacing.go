@@ -18,8 +18,7 @@ const (
 	// A batch waits for a congested disk in steps of congestionPause, until its blocks are maxCongestionDelay old.
 	congestionPause    = 250 * time.Millisecond
 	maxCongestionDelay = 30 * time.Second
-	// A ledger that logs minDeferredBytesPerSecond defers a batch in steps of deferralPause. Such
-	// ledgers write three quarters of the bytes of a saturated shared machine.
+	// A ledger that logs minDeferredBytesPerSecond defers a batch in steps of deferralPause.
 	minDeferredBytesPerSecond = 1 << 20
 	deferralPause             = time.Second
 	// maxBatchPause bounds the delay of other tasks, and the blocks that collect in memory.
