@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/tevora-clearing/tessera/internal/common/freeport"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -44,7 +45,7 @@ func newPlacement(options Options) (result placement, err error) {
 	}
 	portCount := options.LedgerCount*proof.ReplicaCount*portsPerReplica + auditorCount
 	if result.basePort == 0 {
-		result.basePort, err = FindFreePorts(portCount)
+		result.basePort, err = freeport.FindRange(portCount)
 	} else if result.basePort < 0 || result.basePort > math.MaxUint16-portCount {
 		err = fmt.Errorf("base port is %d, expected 1 to %d", result.basePort, math.MaxUint16-portCount)
 	}

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/tevora-clearing/tessera/internal/clients/health"
+	"github.com/tevora-clearing/tessera/internal/common/freeport"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/internal/replica/storage"
 	"github.com/tevora-clearing/tessera/internal/testkit/chaos"
@@ -197,7 +198,7 @@ func (p profile) waitForLedger(ledger label.LedgerID) {
 
 func findFreeAddresses(t *testing.T, count int) []string {
 	t.Helper()
-	basePort, err := devnet.FindFreePorts(count)
+	basePort, err := freeport.FindRange(count)
 	requireNoError(t, err)
 	addresses := make([]string, count)
 	for index := range addresses {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/tevora-clearing/tessera/internal/common/freeport"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/label"
 	"github.com/tevora-clearing/tessera/proof"
@@ -156,7 +157,7 @@ func TestIndependentOperators(t *testing.T) {
 
 func TestPlacementOverTwoHosts(t *testing.T) {
 	t.Parallel()
-	basePort, err := devnet.FindFreePorts(32)
+	basePort, err := freeport.FindRange(32)
 	requireNoError(t, err)
 	// Both names are this machine. Each host has its own copy of the profile.
 	planner, hosts := newProfile(t), []string{"localhost", devnet.LoopbackHost}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tevora-clearing/tessera/internal/clients/display"
+	"github.com/tevora-clearing/tessera/internal/common/freeport"
 	"github.com/tevora-clearing/tessera/internal/devnet"
 	"github.com/tevora-clearing/tessera/proof"
 )
@@ -101,7 +102,7 @@ func extractProfile(t *testing.T, archivePath string) profile {
 // findUnlistedPorts avoids the fixture's own ports, because a manifest may not list an address twice.
 func findUnlistedPorts(t *testing.T, network *devnet.Network, portCount int) int {
 	for {
-		basePort, err := devnet.FindFreePorts(portCount)
+		basePort, err := freeport.FindRange(portCount)
 		requireNoError(t, err)
 		hasListedPort := false
 		for _, ledger := range network.Manifest.Ledgers {

@@ -40,7 +40,7 @@ var (
 		"internal/replica/rebuild internal/replica/bucket",
 		"internal/replica/storage internal/replica/transport internal/replica/workers internal/replica/sharedmachine internal/clients/listing internal/clients/termsform internal/clients/following internal/clients/orderstore",
 		"internal/common/identity internal/common/objectstore api/service",
-		"internal/common/buildinfo internal/common/commandsigner internal/common/connlimit internal/common/durable internal/common/heapsize internal/common/hostdial internal/common/logqueue internal/common/rawsocket internal/common/strictjson internal/common/timing",
+		"internal/common/buildinfo internal/common/commandsigner internal/common/connlimit internal/common/durable internal/common/freeport internal/common/heapsize internal/common/hostdial internal/common/logqueue internal/common/rawsocket internal/common/strictjson internal/common/timing",
 	}
 	pureLayers = []string{
 		"internal/replica",

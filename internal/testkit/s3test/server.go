@@ -9,12 +9,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"github.com/tevora-clearing/tessera/internal/common/freeport"
 	"github.com/tevora-clearing/tessera/internal/common/timing"
 )
 
@@ -75,16 +77,15 @@ func StartServer(ctx context.Context, directory string) (*Server, error) {
 		"-master.telemetry=false", "-master.peers=none", "-master.volumeSizeLimitMB=4096", "-volume.max=1000", "-s3.port.iceberg=0", "-s3.iam=false",
 		"-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock",
 	}
-	for _, flag := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc", "s3.port"} {
-		listener, err := net.Listen("tcp", loopbackHost+":0")
-		if err != nil {
-			return nil, err
-		}
-		s.Address = listener.Addr().String()
-		s.arguments = append(s.arguments, fmt.Sprintf("-%s=%d", flag, listener.Addr().(*net.TCPAddr).Port))
-		if err := listener.Close(); err != nil {
-			return nil, err
-		}
+	portFlags := []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc", "s3.port"}
+	// An outgoing connection could take an ephemeral port before the server listens on it.
+	basePort, err := freeport.FindRange(len(portFlags))
+	if err != nil {
+		return nil, err
+	}
+	for index, flag := range portFlags {
+		s.Address = net.JoinHostPort(loopbackHost, strconv.Itoa(basePort+index))
+		s.arguments = append(s.arguments, fmt.Sprintf("-%s=%d", flag, basePort+index))
 	}
 	return s, s.Start(ctx)
 }

@@ -1,4 +1,4 @@
-package devnet
+package freeport
 
 import (
 	"slices"
@@ -14,7 +14,7 @@ func TestUnboundPortRangesDoNotOverlap(t *testing.T) {
 	var group errgroup.Group
 	for index := range basePorts {
 		group.Go(func() (err error) {
-			basePorts[index], err = FindFreePorts(portCount)
+			basePorts[index], err = FindRange(portCount)
 			return err
 		})
 	}

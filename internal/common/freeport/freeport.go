@@ -1,4 +1,5 @@
-package devnet
+// Package freeport allocates loopback ports for local servers.
+package freeport
 
 import (
 	"fmt"
@@ -15,11 +16,11 @@ const (
 	maxPortSearches          = 1000
 )
 
-// FindFreePorts returns the first of count consecutive loopback ports that it
+// FindRange returns the first of count consecutive loopback ports that it
 // could bind. A devnet's ports are unbound until it starts and while a replica
 // restarts, so all processes of one user allocate from a shared cursor, which
 // repeats a port only after the whole range.
-func FindFreePorts(count int) (int, error) {
+func FindRange(count int) (int, error) {
 	// Processes with different values of TMPDIR still share the ports.
 	cursorPath := fmt.Sprintf("/tmp/tessera-next-port-%d", os.Getuid())
 	cursor, err := os.OpenFile(cursorPath, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
@@ -48,7 +49,7 @@ func FindFreePorts(count int) (int, error) {
 
 func checkFreePorts(basePort, count int) error {
 	for port := basePort; port < basePort+count; port++ {
-		listener, err := net.Listen("tcp", formatAddress(LoopbackHost, port))
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
 		if err != nil {
 			return err
 		}
