@@ -105,11 +105,12 @@ func (r *recorder) drawBlockTimes(count int, isSelected func(*call) bool) (drawn
 	for index := 0; index < count && len(times) > 0; index++ {
 		drawn = append(drawn, times[rand.IntN(len(times))]-receipt.Timestamp(index%2))
 	}
-	slices.Sort(drawn)
-	return slices.Compact(drawn)
+	return drawn
 }
 
+// recordStatements asks once for each distinct time, because the checker adds up all statements of a time.
 func (r *recorder) recordStatements(times []receipt.Timestamp, phase statementPhase) error {
+	times = slices.Compact(slices.Sorted(slices.Values(times)))
 	auditor, err := client.Open(r.profileDirectory)
 	if err != nil {
 		return err
