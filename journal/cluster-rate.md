@@ -202,7 +202,7 @@ The changes are in [the execute stage](execute-stage.md), [partial checks](parti
 | `0c4de036` | 250; 803 | 5 of 60 | 10.4 | 4.2 | 93 | 14 |
 | `3c9305ce`, without one replica of each of the four busiest ledgers | 223; 524 | 1 | 6.9 | 4.1 | | |
 | `f2378ec8` | 199; 483 | 1 | 5.6 | 4.2 | 86 | 5 |
-LONG4
+| `c2f5b42c` | 207; 606 | 2 | 16.7 | 3.9 | 88 | 8 |
 
 The second row was a mistake: processes of the power-loss test still held four replicas' ports. It does not count as a standard run. We stopped the next run after a minute for that reason, and started it again.
 In every run the lag fell again after a slow period, and the auditors stayed about 1 s behind.
@@ -217,7 +217,12 @@ These runs had 50 million receipts. All but the first rose from 400,000/s by 50,
 | `8945dac9` | 302,000 to 411,000 | 26,739 | The same, and a leader that lost up to 1.2 cores was kept for 42 s. |
 | The window opens on two prepares | 366,000 to 397,000 | 18,612 | A lock took 120 ms, and two blocks without one closed the window for half of the time. |
 | The window opens on arrival | 446,000 to 452,000 | 3,637 | The followers' execute stages were 79 to 93% busy. The generators started 15 s late. |
-RATE5
+| `c2f5b42c`, 400,000/s for 60 s | All | 655 | Nothing: the busiest leader used 5.0 cores. [Its phases](where-the-time-goes.md#across-machines-at-400000s) are in the last table. |
+| `c2f5b42c`, 500,000/s from the start | About 450,000 for 20 s, and then less than half | No report | See below. Our timeout ended the generators 70 s after the load. |
+
+In the last run, the busiest ledger first committed 103,000 to 105,000 requests/s, with the leader's execute stage 80 to 89% busy and 6.4 of its 8 cores in use. That is the limit of this hardware, and 500,000/s needs 123,000.
+From second 25, the host took 4.4 cores from the leader of ledger 7. That ledger made 1.9 blocks a second and shed 2,000 orders a second, and the busiest ledger fell to 35,000 to 49,000 requests/s.
+One follower suspected that leader twice, and the view never changed. **That is an open bug, and we have not reproduced it.**
 
 Our first guesses were the leader's link and the SDK's queue of shed orders. The link was 40% used, and the slow drain was one load machine.
 
@@ -241,4 +246,16 @@ At 260,000/s, the busiest leader was cut off, paused and killed for 10 s each, a
 |---|---|---|
 | `8e9a140e` | Not valid | Our script took a new metric for the leader's, and paused two replicas and then killed three. The ledger stopped twice, and lost nothing. |
 | `35ed268f` | 2; 33; 3 | After the pause, every quorum needed a follower whose link from the new leader carried 24 to 39 of the 42 MB/s. Only the other follower suspected the leader. |
-FAULT3
+| `c2f5b42c`, at 270,000/s | 2; 2; 0 | The worst seconds had 1,130; 1,196; 504 ms. No link was slow, so the rule that was added for the previous row did not show here. |
+
+### Power loss
+
+| Build | Load | Result |
+|---|---|---|
+| `306248b8` | 10 ledgers on 16 machines, 60,000/s, two cuts | No violation in 2,477,119 saved orders. Our timeout ended the final reads early, so this run does not count. |
+| The same without the log's sync | The same | Nine ledgers reported a damaged log on all four replicas, and no transfer finished after the first cut. |
+| `c2f5b42c` | 40 ledgers on 40 machines, 60,000/s, two cuts | No failed operation, and no violation in 2,477,215 saved orders and 3.5 million final reads. This is the recorded check on a cluster. |
+
+The histories have no record of the cuts, so the checker did not test the isolation of faults. A first attempt was stopped before any cut, because it had generators on machines that would have lost power.
+
+**Four sites, three sites and 200 ledgers were not repeated** after this work, although it changed the partial checks and the leader monitors.

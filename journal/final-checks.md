@@ -106,3 +106,10 @@ The committed fixtures were written from `711c3883`. All tests that read fixture
 
 In a fresh clone of `ecf0833a`, `go run ./cmd/tessera demo` passed, and `scripts/release.sh v0.0.0-test` built all four archives. With the clone deleted and an empty home
 directory, `tessera demo` of the Linux amd64 archive passed too. The other three archives were not run. A trial of the first two commands on `0768a6c1` had also passed.
+
+## Two faults of the tests
+
+The last full run of the tests failed twice because an outgoing connection took a port of the S3 server, which now gets its ports as devnets do.
+
+It also reported that owners held more of a lot than was issued. One of eight further runs did so too. Its record showed a retirement of 64 ms, after which two of the drawn times were equal.
+The checker added both sets of statements, which were the same. It now asks once for each time, and its rule is unchanged. Nobody else has checked that change.

@@ -44,7 +44,7 @@ Core-seconds of the busiest leader in 8 s, at 300,000/s:
 
 ## Changes
 
-**Deferral on a shared machine.** A dedicated machine already left a peak in the log. A shared one now does too, and a congested disk also causes it. Each variant alternated three times with the one before it, at 70,000/s for 40 s:
+**Deferral on a shared machine.** This was [removed again](where-the-time-goes.md#the-deferral-was-a-regression), because it slowed the peak at full size. A dedicated machine already left a peak in the log. A shared one now does too, and a congested disk also causes it. Each variant alternated three times with the one before it, at 70,000/s for 40 s:
 
 | Variant | p99, ms | µs | Written, KB | Archive written during the load, KB |
 |---|---|---|---|---|

@@ -445,6 +445,45 @@ The release was hardly slower on this instance than in the earlier series (729 a
 The plot against CometBFT, the gateway's steady rate and the second run of the readers are from `7bd42bf7`, on that second instance. The other failures, the overload, the taint, the labels, the idle network and the
 search against CometBFT are from `c2ea3af0`. Merged receipts were measured at `27f6c01`, and object storage at `ed24ee09`.
 
+### The deferral was a regression
+
+`06698368` alternated three times with `9ff75700`, which defers no encoding on a shared machine, at full size and 30,000/s.
+
+| | With the deferral | Without |
+|---|---|---|
+| p50, ms | 166; 164; 184 | 143; 121; 128 |
+| p99, ms | 565; 496; 532 | 573; 213; 389 |
+| Mean sync, ms | 2.7; 3.8; 5.4 | 3.3; 1.1; 1.9 |
+| Archive kept per transfer, KB | 2.8; 2.9; 2.9 | 2.6; 2.6; 2.6 |
+| Memory, GiB | 36.2; 36.5; 36.5 | 38.5; 38.6; 39.5 |
+
+The encoding of the issuance probably ran during the peak. The deferral had been measured only with 4 million receipts at 70,000/s, where it moved work past the end of the run.
+It is now in `experiments/shared-deferral`. The 2 to 3 GiB that it freed are in use again.
+
+## Across machines, at 400,000/s
+
+This is `c2f5b42c` on 36 + 10 machines, with 50 million receipts for 60 s. All 380,281 sampled orders were traced. Their p50 was 264 ms and their p99 649.
+The hosts' clocks differed by tens of milliseconds, which moves time between the transits and the outcome, so those are summed.
+
+| Mean, ms | All orders | Slowest 1% |
+|---|---|---|
+| Client | 4 | 35 |
+| Transits, holds and the outcome | 104 | 261 |
+| Pools | 42 | 118 |
+| Blocks of the source; reservation; destination; registration | 45; 27; 35; 28 | 85; 104; 66; 111 |
+| **Total** | **284** | **782** |
+
+| Machine | Computing, % | Kernel, % | Disk wait, % | Idle, % | Stolen, % | Disk busy, % | Mean sync, ms |
+|---|---|---|---|---|---|---|---|
+| The busiest leader's | 57 | 15 | 1.2 | 26 | 0.7 | 14 | 0.7 |
+| One with seven replicas | 46 | 20 | 1.4 | 32 | 1.6 | 21 | 0.5 |
+| The least idle one, in the worst 2 s | 25 | 14 | 1.9 | 9.6 | 50 | 50 | 5.2 |
+
+A transfer cost 426 µs of all machines' CPU time, so their cores would allow 865,000/s. The busiest ledger allows about 450,000, which is within twice that limit.
+The report's limit for the latency is not usable with those clocks. With a round trip of 1 ms and these syncs, four blocks and five transits need about 16 ms, so the mean is 18 times the limit, and mostly batching.
+The slowest 1% waited for the busiest ledger: 144 ms of their excess were its blocks as an issuer, and a third of them fell into the 2 s in which one machine lost half of its CPU time.
+What stands in the way is that ledger's execute stage, of which no two blocks overlap.
+
 ## How the report is measured
 
 | Question | Choice | Rejected, and why |
