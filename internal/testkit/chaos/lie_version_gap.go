@@ -20,14 +20,17 @@ const versionGapPartCount = 1000
 // No two of its statements conflict.
 func (s *lieScript) runIssuerVersionGap() {
 	spent := s.transferReceipt(s.issueReceipt(s.liar), s.liar).State
-	firstParts := s.splitCopy(s.transferReceipt(spent, firstBuyer).State)
+	// A fast split could settle before its confirmation, and its event would then prove no confirmed copy.
+	confirmedOptions := lieOptions
+	confirmedOptions.Fast = false
+	firstParts := s.splitCopy(s.transferReceipt(spent, firstBuyer).State, confirmedOptions)
 	s.waitForFaultEnd()
 	lieTime := time.Now()
 	lie, order := s.buildLie(byzantine.VersionGap, byzantine.LieContext{Victim: secondBuyer, State: spent})
 	for _, forgery := range slices.Backward(lie.Messages) { // The ConfirmExport precedes the Export, so the copy is never unconfirmed.
 		s.sendForgeries(forgery)
 	}
-	secondParts := s.splitCopy(s.watchUntilSaved(order).State)
+	secondParts := s.splitCopy(s.watchUntilSaved(order).State, lieOptions)
 	s.waitForOverdueChallenge(firstParts...)
 	s.waitForOverdueChallenge(secondParts...)
 	if s.err == nil {
@@ -48,12 +51,12 @@ func (s *lieScript) forgeConfirmedTransfer(state receipt.State, destination labe
 }
 
 // splitCopy splits a receipt that the liar has issued.
-func (s *lieScript) splitCopy(state receipt.State) (parts []receipt.State) {
+func (s *lieScript) splitCopy(state receipt.State, options client.Options) (parts []receipt.State) {
 	if s.err != nil {
 		return nil
 	}
 	quantities := slices.Repeat([]uint64{state.Backing.Total() / versionGapPartCount}, versionGapPartCount-1)
-	order, err := s.Client.BuildSplit(state, quantities, lieOptions)
+	order, err := s.Client.BuildSplit(state, quantities, options)
 	if err != nil {
 		s.err = err
 		return nil

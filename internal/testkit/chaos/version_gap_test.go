@@ -130,8 +130,8 @@ func (s *lieScript) runGapBeforeAuditorStart(logger *slog.Logger) {
 	issued := s.issueReceipt(s.liar)
 	forged := issued
 	forged.Version++
-	secondParts := s.splitCopy(s.forgeConfirmedTransfer(forged, secondBuyer))
-	firstParts := s.splitCopy(s.transferReceipt(issued, firstBuyer).State)
+	secondParts := s.splitCopy(s.forgeConfirmedTransfer(forged, secondBuyer), lieOptions)
+	firstParts := s.splitCopy(s.transferReceipt(issued, firstBuyer).State, lieOptions)
 
 	ctx, cancel := context.WithCancel(s.ctx)
 	var started errgroup.Group
